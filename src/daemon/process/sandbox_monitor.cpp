@@ -17,8 +17,8 @@ namespace {
 constexpr Duration kCheckInterval = 1s;
 
 /// A directory that is still read-only after the restart has its initial identity, so it causes no further one.
-void monitor_directory(const std::string& path) {
-  const std::string initial_identity = read_inode_identity(path).value_or("");
+void monitor_directory(const std::string& path, bool is_initial) {
+  const std::string initial_identity = is_initial ? read_inode_identity(path).value_or("") : "";
   while (::access(path.c_str(), W_OK) == 0 || errno != EROFS ||
          read_inode_identity(path).value_or(initial_identity) == initial_identity)
     std::this_thread::sleep_for(kCheckInterval);
@@ -28,7 +28,7 @@ void monitor_directory(const std::string& path) {
 
 }  // namespace
 
-void start_sandbox_monitor(const NodeConfiguration& configuration) {
+void SandboxMonitor::start_threads(const NodeConfiguration& configuration, bool is_initial) {
   const char* const value = std::getenv("CROSSFLOW_RESTARTS_ON_EXIT");
   if (value == nullptr || std::string_view(value) != "1") return;
   std::vector<std::string> paths = configuration.store.locations;
@@ -38,7 +38,9 @@ void start_sandbox_monitor(const NodeConfiguration& configuration) {
   }
   try {
     // A volume that hangs must delay neither the other directories nor the exit.
-    for (const std::string& path : paths) std::thread(monitor_directory, path).detach();
+    for (const std::string& path : paths) {
+      if (paths_.insert(path).second) std::thread(monitor_directory, path, is_initial).detach();
+    }
   } catch (const std::system_error& error) {
     log_event(LogLevel::Error, "sandbox_monitor_failed", {{"error", error.what()}});
   }

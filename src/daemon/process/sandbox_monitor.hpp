@@ -2,13 +2,26 @@
 // so a directory that appears or is replaced later is read-only, and the process has no privilege to change that.
 #pragma once
 
+#include <set>
+
 #include "daemon/configuration/configuration.hpp"
 
 namespace crossflow {
 
 /// Sends SIGTERM to this process once a store or the directory of a watch with `move` is read-only, and is another
-/// directory than at this call. Has no effect unless CROSSFLOW_RESTARTS_ON_EXIT=1 says that a supervisor restarts the
-/// process. Does not block.
-void start_sandbox_monitor(const NodeConfiguration& configuration);
+/// directory than at the construction. Has no effect unless CROSSFLOW_RESTARTS_ON_EXIT=1 says that a supervisor
+/// restarts the process. For one thread at a time. Does not block.
+class SandboxMonitor {
+ public:
+  explicit SandboxMonitor(const NodeConfiguration& configuration) { start_threads(configuration, /*is_initial=*/true); }
+
+  /// Also monitors the directories that `configuration` adds. Each counts as absent at the construction.
+  void add_directories(const NodeConfiguration& configuration) { start_threads(configuration, /*is_initial=*/false); }
+
+ private:
+  void start_threads(const NodeConfiguration& configuration, bool is_initial);
+
+  std::set<std::string> paths_;
+};
 
 }  // namespace crossflow
