@@ -8,13 +8,14 @@
 
 **Fix.** A file that lacks space removes the other attempts of its file ID that have no manifest. An upload sends its manifest only after its acceptance.
 
-**Cost.** Two concurrent uploads with one file ID can discard each other's progress in a nearly full store.
+For other file IDs, the satellite records each such upload in `open-uploads/` before its first segment leaves. A start aborts those that the spool
+has not accepted. A record stays until its aborts have left, so it outlasts runs without a contact. Earlier versions ignore that directory.
 
-**Open.** Under another file ID, the space stays allocated until the lease expires. Nothing is lost.
+**Cost.** Two syncs for each file of over two segments. Two concurrent uploads with one file ID can discard each other's progress in a nearly full store.
+An abort is not acknowledged, so the lease remains the fallback, as for a satellite that never returns.
 
 **Failed attempt.** A file that lacked space removed all of its tenant's attempts without a manifest. The expected failure passed, but the
 file also removed the segments of a live upload, and a waiting file retries every 10 s. An upload that waits for a contact leaves the same
-entries as an interrupted one, so no rule in the store can separate them. The satellite would have to record its uploads durably and abort
-them after a restart, which changes the spool's format and was not tried.
+entries as an interrupted one, so no rule in the store can separate them.
 
-**Tests.** `InterruptedUploadLeavesItsSpaceToItsRepetition`. `InterruptedUploadLeavesItsSpaceToAnotherFileId` is expected to fail.
+**Tests.** `InterruptedUploadLeavesItsSpaceToItsRepetition`. `tests/system/test_interrupted_uploads.py` covers the satellite.

@@ -14,6 +14,7 @@
 #include "daemon/satellite/transfer_routes.hpp"
 #include "daemon/satellite/transfer_service.hpp"
 #include "daemon/watch/directory_watcher.hpp"
+#include "daemon/satellite/upload_journal.hpp"
 #include "node/satellite/satellite_node.hpp"
 
 namespace crossflow {
@@ -34,7 +35,8 @@ class SatelliteService final : public RoleService {
  public:
   SatelliteService(std::unique_ptr<SatelliteNode> node, const RoleEnvironment& environment)
       : node_(std::move(node)),
-        transfers_(*node_, environment.tasks),
+        uploads_(environment.node.file_system, environment.node.state_directory, environment.node.executor),
+        transfers_(*node_, environment.tasks, uploads_),
         node_paths_(list_node_paths(environment.configuration)),
         watch_environment_{environment.node.credentials.get_identity().name,
                            environment.node.state_directory + "/watch",
@@ -65,6 +67,7 @@ class SatelliteService final : public RoleService {
     for (const std::string& warning : node_->get_spool().take_warnings())
       log_event(LogLevel::Warning, "spool_repaired", {{"repair", warning}});
     transfers_.get_events().notify_readers();
+    if (node_->get_source().check_loaded()) uploads_.poll(node_->get_sender(), TimePoint::clock::now());
   }
   void apply_configuration(const NodeConfiguration& changed) override {
     node_->set_transmit_start(changed.node.transmit_start);
@@ -73,6 +76,7 @@ class SatelliteService final : public RoleService {
 
  private:
   std::unique_ptr<SatelliteNode> node_;
+  UploadJournal uploads_;
   TransferService transfers_;
   std::atomic<std::uint64_t> refused_file_count_ = 0;
   const std::vector<std::string> node_paths_;

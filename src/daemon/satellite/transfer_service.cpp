@@ -5,6 +5,7 @@
 #include "api/file_reader.hpp"
 #include "crypto/secure_random.hpp"
 #include "daemon/runtime/log.hpp"
+#include "daemon/satellite/upload_journal.hpp"
 #include "node/satellite/satellite_node.hpp"
 #include "transfer/source/exported_content_reader.hpp"
 #include "transfer/source/file_upload.hpp"
@@ -69,8 +70,8 @@ Result<> load_metadata(Spool& spool, const SpoolRecord& record, FileMetadata& me
 
 }  // namespace
 
-TransferService::TransferService(SatelliteNode& node, TaskQueue& tasks)
-    : node_(node), tasks_(tasks), events_(draw_secure_seed()) {
+TransferService::TransferService(SatelliteNode& node, TaskQueue& tasks, UploadJournal& uploads)
+    : node_(node), tasks_(tasks), uploads_(uploads), events_(draw_secure_seed()) {
   node_.get_sender().set_state_listener([this](const TransferStatus& status, TimePoint /*now*/) {
     events_.add_event(status);
     log_final_state(status);
@@ -81,8 +82,10 @@ Result<AcceptedFile> TransferService::stream_upload(FileUpload& upload) {
   for (bool has_more_segments = true; has_more_segments;) {
     std::vector<UploadSegment> segments;
     ASSIGN_OR_RETURN(has_more_segments, upload.copy_segment(segments));
-    for (const UploadSegment& segment : segments)
+    for (const UploadSegment& segment : segments) {
+      if (segment.index == 1) uploads_.add_upload(segment.record.key, upload.get_id());
       tasks_.post_task([this, segment](TimePoint now) { node_.get_sender().add_upload_segment(segment, now); });
+    }
   }
   return upload.accept_file(WallTime::clock::now);
 }
@@ -101,6 +104,7 @@ Result<SubmitResponse> TransferService::submit_file(const SubmitRequest& request
     if (file) node_.get_sender().handle_accepted(*file, now);
     if (!file) node_.get_sender().load_records(node_.get_spool().take_unreported_records(), now);
     node_.get_sender().end_upload(upload_id, now);
+    uploads_.end_upload(upload_id);
   });
   if (const std::optional<DamagedCopy>& copy = upload->get_damaged_copy()) {
     RETURN_IF_ERROR(change_transfer(copy->key, [&](Sender& sender, const TransferKey&, auto callback, TimePoint now) {

@@ -8,6 +8,7 @@
 namespace crossflow {
 
 class SatelliteNode;
+class UploadJournal;
 
 /// Construct it on the node's thread. Its members are thread-safe, and those that return a Result block.
 class TransferService {
@@ -15,7 +16,7 @@ class TransferService {
   /// Calls one of the Sender's members that take a ChangeCallback.
   using Change = std::function<void(Sender&, const TransferKey&, Sender::ChangeCallback, TimePoint now)>;
 
-  TransferService(SatelliteNode& node, TaskQueue& tasks);
+  TransferService(SatelliteNode& node, TaskQueue& tasks, UploadJournal& uploads);
 
   /// Returns once the file is durable. Any later call finds the transfer. Fails with Conflict if the file ID belongs
   /// to a transfer that will not be delivered.
@@ -53,6 +54,7 @@ class TransferService {
 
   SatelliteNode& node_;
   TaskQueue& tasks_;
+  UploadJournal& uploads_;
   TransferEvents events_;
   std::atomic<unsigned> upload_count_ = 0;
 };

@@ -150,6 +150,13 @@ class SpoolSender final : public Sender, private TransferListener {
     if (record ? record->upload_id != upload_id : !is_complete) exchange_.abort_upload(key, upload_id, now);
   }
 
+  void end_interrupted_upload(const TransferKey& key, std::uint64_t upload_id, TimePoint now) override {
+    const Result<std::optional<SpoolRecord>> record = spool_.find_record(key);
+    if (record && (!*record || (*record)->upload_id != upload_id)) exchange_.abort_upload(key, upload_id, now);
+  }
+
+  [[nodiscard]] bool has_unsent_aborts() const override { return exchange_.has_unsent_aborts(); }
+
   /// An upload that meets any obstacle also ends here. Once it is accepted, it resumes as after a restart.
   void close_upload(std::uint64_t upload_id, TimePoint now) {
     const auto upload = uploads_.extract(upload_id);

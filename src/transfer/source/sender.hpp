@@ -76,6 +76,9 @@ class Sender : public FlowSource {
   virtual void add_upload_segment(const UploadSegment& segment, TimePoint now) = 0;
   /// Call it at the end of each such upload, after any handle_accepted(). Forgets an upload that was not accepted.
   virtual void end_upload(std::uint64_t upload_id, TimePoint now) = 0;
+  /// Aborts an upload of an earlier run of the node, unless the spool has accepted it. Requires a loaded spool.
+  virtual void end_interrupted_upload(const TransferKey& key, std::uint64_t upload_id, TimePoint now) = 0;
+  [[nodiscard]] virtual bool has_unsent_aborts() const = 0;
 
   /// Acknowledged and cancelled transfers are remembered up to a limit, oldest first, across restarts too.
   [[nodiscard]] virtual std::optional<TransferStatus> get_status(const TransferKey& key) const = 0;

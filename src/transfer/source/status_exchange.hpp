@@ -27,6 +27,7 @@ class StatusExchange {
   void refresh_route(GroundAddress destination);
   /// Asks the ground to discard the segments of an upload that will never be accepted.
   void abort_upload(const FileKey& key, std::uint64_t upload_id, TimePoint now);
+  [[nodiscard]] bool has_unsent_aborts() const { return !aborts_.empty(); }
   void set_path_available(bool is_available, TimePoint now);
 
   std::optional<GroundRequest> poll_request(TimePoint now);

@@ -9,6 +9,7 @@
 #include "daemon/process/fleet_routes.hpp"
 #include "daemon/runtime/task_queue.hpp"
 #include "daemon/satellite/transfer_routes.hpp"
+#include "daemon/satellite/upload_journal.hpp"
 #include "daemon/satellite/transfer_service.hpp"
 #include "node/satellite/satellite_node.hpp"
 #include "tests/fuzz/targets/fuzz_host.hpp"
@@ -45,9 +46,11 @@ std::string exchange_bytes(std::string_view input, const HttpRouter& router, Tas
 bool run_http_requests(std::string_view input) {
   TimePoint now;
   FuzzHost host(0, Role::Satellite);
-  const auto node = require_value(SatelliteNode::open(host.settings, host.make_environment(), now));
+  const NodeEnvironment environment = host.make_environment();
+  const auto node = require_value(SatelliteNode::open(host.settings, environment, now));
   TaskQueue tasks;
-  TransferService service(*node, tasks);
+  UploadJournal uploads(environment.file_system, environment.state_directory, environment.executor);
+  TransferService service(*node, tasks, uploads);
   service.get_events().close();  // Long polls return at once.
   HttpRouter router;
   add_transfer_routes(router, &service, [] {});

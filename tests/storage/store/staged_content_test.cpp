@@ -125,16 +125,6 @@ class StagedContentTest : public testing::Test {
     });
   }
 
-  /// Returns the outcome of file_ after a satellite's restart has interrupted the upload of `file_id`.
-  Result<LedgerRecord> deliver_after_interrupted_upload(const std::string& file_id) {
-    SampleFile upload = file_;
-    upload.layout.key = make_staging_key({{"acme", file_id}}, /*upload_id=*/1);
-    require_value(upload.write_segment(*store_, 1));
-    limit_space_to_one_attempt();
-    std::ignore = file_.deliver_file(*store_);
-    return file_.deliver_file(*store_);
-  }
-
   bool is_visible() { return require_value(file_system_->has_path("store/acme/scene")); }
 
   void write_file(const std::string& path, ByteView content) {
@@ -445,7 +435,12 @@ TEST_F(StagedContentTest, AttemptWithoutARegistrationDoesNotKeepTheSpaceOfItsFil
 }
 
 TEST_F(StagedContentTest, InterruptedUploadLeavesItsSpaceToItsRepetition) {
-  EXPECT_TRUE(deliver_after_interrupted_upload("scene"));
+  SampleFile upload = file_;
+  upload.layout.key = make_staging_key({{"acme", "scene"}}, /*upload_id=*/1);
+  require_value(upload.write_segment(*store_, 1));
+  limit_space_to_one_attempt();
+  std::ignore = file_.deliver_file(*store_);
+  EXPECT_TRUE(file_.deliver_file(*store_));
 }
 
 TEST_F(StagedContentTest, WaitingFileLeavesTheSegmentsOfAnotherUpload) {
@@ -456,11 +451,6 @@ TEST_F(StagedContentTest, WaitingFileLeavesTheSegmentsOfAnotherUpload) {
   limit_space_to_one_attempt();
   std::ignore = file_.write_segment(*store_, 0);
   EXPECT_EQ(require_value(file_system_->list_directory(kStagingPath)), names);
-}
-
-// Expected to fail: the store cannot tell an interrupted upload from one that waits for its next contact.
-TEST_F(StagedContentTest, InterruptedUploadLeavesItsSpaceToAnotherFileId) {
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(deliver_after_interrupted_upload("other")), "other");
 }
 
 TEST_P(CommittedContentTest, TombstoneIsSyncedBeforeTheDirectoryOfTheTenant) {
