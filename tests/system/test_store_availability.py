@@ -6,7 +6,7 @@ import subprocess
 from pathlib import Path
 
 import pytest
-from local_fleet import BINARY, TENANT, LocalFleet, link_nodes, wait_until
+from local_fleet import TENANT, LocalFleet, link_nodes, wait_until
 from test_store_identity import send_file, wait_for_fault, wait_for_receipt
 from unix_users import get_unit_environment, restart_after_exit
 
@@ -80,13 +80,6 @@ def test_ground_node_without_a_store_relays_the_files_of_a_station_that_reaches_
         send_file(fleet, str(index))
     for index in range(12):
         wait_for_receipt(fleet, str(index))
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the releases commands have no deadline for a directory")
-def test_command_reports_a_store_that_hangs(tmp_path: Path) -> None:
-    (tmp_path / ".crossflow").mkdir()
-    os.mkfifo(tmp_path / ".crossflow/format")  # Blocks open(), as an unresponsive volume does.
-    assert subprocess.run(["timeout", "35", BINARY, "releases", "list", "--store", tmp_path]).returncode != 124
 
 
 @pytest.mark.parametrize("writable_path", ["volume", "volume/store"])

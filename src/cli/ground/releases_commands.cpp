@@ -13,6 +13,8 @@ namespace {
 
 constexpr int kHangWarningSeconds = 10;
 constexpr int kHangTimeoutSeconds = 60;
+/// A working disk can need minutes for a sync.
+constexpr int kSyncTimeoutSeconds = 1800;
 
 /// A command with --follow keeps waiting, as it does for any other outage.
 std::jthread monitor_volumes(const ReleaseOptions& options) {
@@ -21,7 +23,7 @@ std::jthread monitor_volumes(const ReleaseOptions& options) {
     const std::string message =
         fmt::format("a file system call has not returned for {} s; check the volumes of {} and of the output", seconds,
                     fmt::join(options.stores, ", "));
-    if (seconds >= kHangTimeoutSeconds && !is_sync && !options.should_follow)
+    if (seconds >= (is_sync ? kSyncTimeoutSeconds : kHangTimeoutSeconds) && !options.should_follow)
       ::_exit(report_error({ErrorCode::Unavailable, message}));
     if (TimePoint::clock::now() < next_warning_time) return;
     next_warning_time = TimePoint::clock::now() + 1min;
