@@ -7,7 +7,7 @@ import pytest
 from fleet_operator import configure_commanded_fleet, start_commanded_fleet
 from local_fleet import TENANT, LocalFleet, wait_until
 from unix_users import get_unit_environment, needs_mounts, restart_after_exit
-from watching import add_watching_source, write_and_rename
+from watching import add_watching_source, wait_for_watch, write_and_rename
 
 
 def configure_sandbox(fleet: LocalFleet, writable_path: str) -> Path:
@@ -31,8 +31,11 @@ def test_sandboxed_watch_that_a_change_adds_removes_its_files(fleet: LocalFleet)
     directory.mkdir()
     source.settings["watch"] = [{"directory": directory, "tenant": TENANT, "move": True, "rescan_s": 1}]
     assert source.reload().status == 409
-    operator.run_command("set", "source", "log.level=debug")
+    command_id = operator.queue_command("set", "source", "log.level=debug")
     restart_after_exit(source)
+    wait_until(lambda: operator.get_command(command_id)["state"] in ("succeeded", "failed"))
+    assert operator.get_command(command_id)["state"] == "succeeded"
+    wait_for_watch(source, directory)
     path = directory / "scene.tif"
     write_and_rename(path, b"scene")
     wait_until(lambda: not path.exists())
