@@ -9,12 +9,20 @@
 #include "crypto/sha256.hpp"
 #include "storage/s3/s3_multipart.hpp"
 #include "storage/s3/s3_object.hpp"
+#include "storage/store_backends/bucket_origin.hpp"
 
 namespace crossflow {
 namespace {
 
 constexpr std::string_view kObjectArea = "objects";
 constexpr std::size_t kMaxDeletedKeyCount = 1000;
+constexpr const char* kPublishedText = "published";
+constexpr const char* kLostText = "lost";
+
+/// Holds an operator's answer. No file ID starts with '.', so it is no ledger record.
+std::string get_resolution_key(const Attempt& attempt) {
+  return fmt::format("{}/{}/.{}.{}.resolution", kLedgerArea, attempt.file.tenant, attempt.file.file_id, attempt.id);
+}
 
 /// Lists are requested with encoding-type=url, because XML cannot hold every character of a key.
 std::string get_listed_key(pugi::xml_node page, const char* text) {
@@ -202,7 +210,20 @@ class S3Backend final : public StoreBackend {
     // In a versioned bucket, each DELETE of an absent key would add a delete marker.
     ASSIGN_OR_RETURN(const bool is_staged,
                      has_staging_entry(attempt) ? has_entry(attempt.get_key(kStagingArea)) : false);
-    return Publication{PublicationState::Complete, {attempt.file, attempt.id}, is_staged};
+    ASSIGN_OR_RETURN(const PublicationState state, infer_state(attempt));
+    return Publication{state, {attempt.file, attempt.id}, is_staged && state == PublicationState::Complete};
+  }
+
+  Result<> resolve_publication(const Attempt& attempt, bool was_published) override {
+    const std::string key = get_resolution_key(attempt);
+    const std::string text = was_published ? kPublishedText : kLostText;
+    ASSIGN_OR_RETURN(const std::string resolution, register_record(key, text));
+    if (resolution == text) return {};
+    return make_error(ErrorCode::Conflict, R"({} holds another resolution, expected "{}")", key, text);
+  }
+
+  Result<std::string> read_copy_id() override {
+    return origin_.find_copy().map([](const auto& copy) { return copy ? copy->id : ""; });
   }
 
   Result<> replace_attempt(const Attempt& lost_attempt, const std::optional<std::string>& /*attempt_id*/) override {
@@ -273,6 +294,19 @@ class S3Backend final : public StoreBackend {
   S3MultipartUpload get_multipart(const Upload& upload) {
     return {&client_, get_object_key(upload.attempt), upload.upload_id,
             /*has_checksums=*/!store_format_1::has_started_attempt(upload.attempt.id)};
+  }
+
+  /// An absent object was removed by its tenant, unless its record is from a backup, which may never have had it.
+  Result<PublicationState> infer_state(const CommittedAttempt& attempt) {
+    const Result<> object = send_command({.method = "HEAD", .key = get_object_key(attempt)});
+    if (object) return PublicationState::Complete;
+    RETURN_IF_ERROR(ignore_error(ErrorCode::NotFound, object));
+    ASSIGN_OR_RETURN(const auto resolution, read_record(get_resolution_key(attempt)));
+    // Readers take the object's key from the ledger record, so no other attempt can replace it. The source keeps its
+    // copy after a cancellation that it has not asked for.
+    if (resolution == kLostText) return PublicationState::Cancelled;
+    ASSIGN_OR_RETURN(const bool is_proved, resolution == kPublishedText ? true : origin_.is_original_record(attempt));
+    return is_proved ? PublicationState::Complete : PublicationState::Unknown;
   }
 
   /// Returns a PUT with the settings' encryption and retention.
@@ -382,6 +416,7 @@ class S3Backend final : public StoreBackend {
   }
 
   S3Client client_;
+  BucketOrigin origin_{*this, client_};
 };
 
 }  // namespace

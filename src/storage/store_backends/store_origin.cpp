@@ -8,9 +8,6 @@
 namespace crossflow {
 namespace {
 
-constexpr const char* kOriginKey = "origin";
-/// Matches no inode.
-constexpr const char* kCopyText = "copy\n";
 /// Bounds the time from the start of a store's first session until its creation of `format`.
 constexpr std::uint64_t kMaxFormatDelayMs = 10'000;
 
@@ -20,17 +17,21 @@ Result<bool> has_copied_format(FileSystem& file_system, const std::string& state
   ASSIGN_OR_RETURN(const bool has_copied_time, has_copied_modification_time(path));
   if (has_copied_time) return true;
   ASSIGN_OR_RETURN(const std::uint64_t creation_time_ms, read_creation_time_ms(path));
-  // The name of a history chain begins with the start time of its session, which no restore changes.
   ASSIGN_OR_RETURN(const auto names, file_system.list_directory(fmt::format("{}/{}", state_path, kHistoryArea)));
+  return has_chain_before_format(names, creation_time_ms);
+}
+
+}  // namespace
+
+bool has_chain_before_format(std::span<const std::string> names, std::uint64_t format_time_ms) {
+  // The name of a history chain begins with the start time of its session, which no restore changes.
   return std::ranges::any_of(names, [&](std::string_view name) {
     std::uint64_t start_time_ms = 0;
     // An earlier version could start a session before it had read the clock.
     return take_number(name, '-', start_time_ms) && start_time_ms > kMaxFormatDelayMs &&
-           start_time_ms + kMaxFormatDelayMs < creation_time_ms;
+           start_time_ms + kMaxFormatDelayMs < format_time_ms;
   });
 }
-
-}  // namespace
 
 Result<> mark_store_as_copy(StoreBackend& backend) { return backend.replace_record(kOriginKey, kCopyText); }
 

@@ -9,8 +9,14 @@
 
 namespace crossflow {
 
-/// Gives a directory store a new copy ID. A restore in place needs this, because it can keep the inode of `origin`.
+inline constexpr const char* kOriginKey = "origin";
+/// Matches no inode and no time.
+inline constexpr const char* kCopyText = "copy\n";
+
+/// Gives a store a new copy ID. A restore in place needs this, because it can leave `origin` untouched.
 Result<> mark_store_as_copy(StoreBackend& backend);
+/// Returns whether one of the history chains `names` began before the record `format`, which is then a copy.
+bool has_chain_before_format(std::span<const std::string> names, std::uint64_t format_time_ms);
 
 /// Blocking and thread-safe.
 class StoreOrigin {

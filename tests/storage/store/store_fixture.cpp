@@ -113,7 +113,8 @@ class S3Fixture final : public StoreFixture {
   std::vector<std::string> list_staging_entries(const std::string& /*tenant*/) override {
     std::vector<std::string> keys = server_.list_keys();
     std::erase_if(keys, [](const auto& key) {
-      return key == ".crossflow/format" || key.starts_with(".crossflow/ledger/") || key.starts_with(".crossflow/log");
+      return key == ".crossflow/format" || key == ".crossflow/origin" || key == ".crossflow/origin-time" ||
+             key.starts_with(".crossflow/ledger/") || key.starts_with(".crossflow/log");
     });
     keys.resize(keys.size() + server_.get_upload_count(), "a multipart upload");
     return keys;

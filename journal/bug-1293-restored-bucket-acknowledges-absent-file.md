@@ -1,0 +1,18 @@
+# A restored bucket gave a receipt for an absent file
+
+**Found by.** The third tester of the operator's tools, a model.
+
+**Symptom.** A live backup read `objects/` before a release and the ledger after it. After the restore, the satellite deleted the only copy.
+
+**Cause.** On S3 the ledger record alone proved a publication. The fix of bug 116 covered only directories.
+
+**Fix.** A record needs its object, an operator's answer, or to have been committed in this copy of the store. The server sets `Last-Modified`,
+so a record of that time for `origin` is wrong in every copy. An adoption also counts as a copy. `--as lost` acts as a cancellation, after which
+the satellite keeps its file for `fleet resend`. Copying a new object to the old key was rejected: a paused node could repeat that after the tenant's removal.
+
+**Cost.** One HEAD whenever a node meets an existing ledger record, and two GETs for each check of the store, or three in a copy. After a restore or move, each
+removed file that a satellite asks for needs `store resolve`, and the first start reads the release logs.
+
+**Open.** As in bug 116, a restore that leaves `origin` untouched equals a tenant's removal. So does a replica that keeps `Last-Modified`.
+
+**Tests.** `tests/system/test_bucket_restore.py`. Its `test_restore_of_a_bucket_in_place_gives_no_receipt_for_an_absent_file` is expected to fail.

@@ -1,0 +1,47 @@
+#include "storage/store_backends/bucket_origin.hpp"
+
+#include "storage/release_protocol/ledger.hpp"
+#include "storage/store_backends/store_origin.hpp"
+
+namespace crossflow {
+
+Result<std::optional<BucketOrigin::Copy>> BucketOrigin::find_copy() {
+  const auto make_empty_text = [] { return std::string(); };
+  ASSIGN_OR_RETURN(const S3Response origin, fetch_or_create_record(kOriginKey, make_empty_text));
+  const std::string id = std::to_string(origin.modification_time_s);
+  // A backup by an earlier version has neither record.
+  const auto make_time_text = [&]() -> Result<std::string> {
+    ASSIGN_OR_RETURN(const S3Response format, fetch_record("format"));
+    ASSIGN_OR_RETURN(const auto names, backend_.list_entries(std::string(kHistoryArea)));
+    return has_chain_before_format(names, format.modification_time_s * 1000) ? kCopyText : id;
+  };
+  ASSIGN_OR_RETURN(const S3Response original_time, fetch_or_create_record("origin-time", make_time_text));
+  if (origin.body.empty() && original_time.body == id) return std::nullopt;
+  ASSIGN_OR_RETURN(const S3Response first_use, fetch_or_create_record("copies/" + id, make_empty_text));
+  return Copy{id, first_use.modification_time_s};
+}
+
+Result<bool> BucketOrigin::is_original_record(const CommittedAttempt& attempt) {
+  ASSIGN_OR_RETURN(const auto copy, find_copy());
+  if (!copy) return true;
+  ASSIGN_OR_RETURN(const S3Response record, fetch_record(get_ledger_record_key(attempt.file)));
+  // A restore can still be running at the first use, and a ground node's clock can be fast, so both times count.
+  const std::int64_t release_time_s = std::chrono::system_clock::to_time_t(attempt.release->release_time);
+  return std::min(record.modification_time_s, release_time_s) > copy->first_use_time_s;
+}
+
+Result<S3Response> BucketOrigin::fetch_record(const std::string& key) {
+  return client_.send_request(
+      {.method = "GET", .key = fmt::format("{}{}/{}", client_.get_settings().prefix, kStoreStateDirectory, key)});
+}
+
+Result<S3Response> BucketOrigin::fetch_or_create_record(const std::string& key,
+                                                        const std::function<Result<std::string>()>& make_text) {
+  Result<S3Response> response = fetch_record(key);
+  if (response || response.error().code != ErrorCode::NotFound) return response;
+  ASSIGN_OR_RETURN(std::string text, make_text());
+  RETURN_IF_ERROR(ignore_error(ErrorCode::AlreadyExists, backend_.create_record(key, std::move(text))));
+  return fetch_record(key);
+}
+
+}  // namespace crossflow

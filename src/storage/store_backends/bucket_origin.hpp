@@ -1,0 +1,39 @@
+// Recognizes a copy of an S3 store, as store_origin.hpp does for a directory. The server sets an object's
+// Last-Modified, so a copy has another one.
+//
+//   origin        empty, or kCopyText after an adoption; its Last-Modified identifies this copy of the store
+//   origin-time   the Last-Modified of `origin` in the original store
+//   copies/TIME   empty; created when a node first uses the copy whose `origin` has that time
+#pragma once
+
+#include "storage/s3/s3_client.hpp"
+#include "storage/store/store_backend.hpp"
+
+namespace crossflow {
+
+/// Blocking and thread-safe. Creates the records that are absent.
+class BucketOrigin {
+ public:
+  BucketOrigin(StoreBackend& backend, S3Client& client) : backend_(backend), client_(client) {}
+
+  struct Copy {
+    std::string id;
+    std::int64_t first_use_time_s = 0;
+  };
+
+  /// Returns nullopt for the original store.
+  Result<std::optional<Copy>> find_copy();
+  /// Returns whether the ledger record of `attempt` was committed in this copy of the store.
+  Result<bool> is_original_record(const CommittedAttempt& attempt);
+
+ private:
+  Result<S3Response> fetch_record(const std::string& key);
+  /// Creates the record with the text of `make_text` if it is absent.
+  Result<S3Response> fetch_or_create_record(const std::string& key,
+                                            const std::function<Result<std::string>()>& make_text);
+
+  StoreBackend& backend_;
+  S3Client& client_;
+};
+
+}  // namespace crossflow

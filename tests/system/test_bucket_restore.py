@@ -1,0 +1,141 @@
+"""An S3 store that is restored from a backup without the object of a release."""
+
+import re
+import time
+from collections.abc import Iterator
+
+import pytest
+from clock_offset import make_clock_environment
+from fleet_operator import Operator
+from local_fleet import TENANT, LocalFleet, run_crossflow, wait_until
+from minio_server import BUCKET, MINIO_PROGRAM, MinioServer
+from test_store_identity import send_file, wait_for_fault, wait_for_receipt
+from test_store_restore import assert_unresolved
+
+
+@pytest.fixture
+def minio(fleet: LocalFleet) -> Iterator[MinioServer]:
+    if not MINIO_PROGRAM.exists():
+        pytest.skip("MinIO is not installed; run scripts/install-minio.sh")
+    server = MinioServer(fleet.directory)
+    try:
+        server.start_process()
+        fleet.add_chain()
+        fleet.nodes["ground"].settings["store"] = {"locations": [f"s3://{BUCKET}"]}
+        fleet.nodes["ground"].environment |= server.client_environment
+        yield server
+    finally:
+        server.kill_process()
+
+
+def list_keys(minio: MinioServer, prefix: str = "") -> list[str]:
+    return re.findall("<Key>(.*?)</Key>", minio.send_request(f"{BUCKET}?prefix=.crossflow%2F{prefix}"))
+
+
+def remove_keys(minio: MinioServer, prefix: str) -> None:
+    for key in list_keys(minio, prefix):
+        minio.send_request(f"{BUCKET}/{key}", "--request", "DELETE")
+
+
+def wait_for_next_second() -> None:
+    """Last-Modified has whole seconds."""
+    start_time = int(time.time())
+    wait_until(lambda: int(time.time()) > start_time)
+
+
+def rewrite_keys(minio: MinioServer, prefix: str = "") -> None:
+    """Gives the objects a new Last-Modified, as a restore does."""
+    wait_for_next_second()
+    for key in list_keys(minio, prefix):
+        options = "--header", f"x-amz-copy-source: /{BUCKET}/{key}", "--header", "x-amz-metadata-directive: REPLACE"
+        assert "200 OK" in minio.send_request(f"{BUCKET}/{key}", "--request", "PUT", *options)
+
+
+def release_and_remove(fleet: LocalFleet, minio: MinioServer, *file_ids: str) -> None:
+    """Leaves the ground node stopped."""
+    fleet.start_nodes()
+    for file_id in file_ids:
+        send_file(fleet, file_id, "--wait")
+    fleet.nodes["ground"].stop()
+    remove_keys(minio, "objects")
+
+
+def resolve_file(fleet: LocalFleet, file_id: str, outcome: str) -> None:
+    run_crossflow("store", "resolve", "--socket", fleet.nodes["ground"].socket_path, "--as", outcome,
+                  f"{TENANT}/{file_id}")
+
+
+@pytest.mark.parametrize("outcome", ["published", "lost"])
+def test_restored_bucket_gives_no_receipt_for_an_absent_file(fleet: LocalFleet, minio: MinioServer,
+                                                             outcome: str) -> None:
+    release_and_remove(fleet, minio, "scene")
+    fleet.start_nodes()
+    send_file(fleet, "intact", "--wait")
+    fleet.nodes["ground"].stop()
+    rewrite_keys(minio)
+    fleet.start_nodes()
+    send_file(fleet, "intact", "--wait")
+    assert_unresolved(fleet, "scene")
+    resolve_file(fleet, "scene", outcome)
+    if outcome == "published":
+        return wait_for_receipt(fleet, "scene")
+    source, path = fleet.nodes["source"], f"/v1/transfers/{TENANT}/scene"
+    wait_until(lambda: source.send_request("GET", path).json["state"] == "conflict")
+    operator = Operator(fleet)
+    operator.wait_for_nodes("source")
+    operator.run_command("resend", f"{TENANT}/scene", "--node", "source", "--file-id", "again")
+    wait_for_receipt(fleet, "again")
+
+
+@pytest.mark.parametrize("is_copy", [False, True])
+def test_removal_from_the_same_bucket_needs_no_operator(fleet: LocalFleet, minio: MinioServer, is_copy: bool) -> None:
+    if is_copy:
+        release_and_remove(fleet, minio, "early")
+        rewrite_keys(minio)
+        fleet.start_nodes()
+        wait_until(lambda: list_keys(minio, "copies"))
+        wait_for_next_second()
+    release_and_remove(fleet, minio, "scene")
+    fleet.start_nodes()
+    send_file(fleet, "scene", "--wait")
+    assert list_keys(minio, "objects") == []
+
+
+@pytest.mark.parametrize("clock_offset", ["+0", "+300"])
+def test_order_of_the_restore_and_a_fast_clock_prove_nothing(fleet: LocalFleet, minio: MinioServer,
+                                                             clock_offset: str) -> None:
+    fleet.nodes["ground"].environment |= make_clock_environment(clock_offset)
+    release_and_remove(fleet, minio, "scene")
+    rewrite_keys(minio)
+    fleet.start_nodes()
+    wait_until(lambda: list_keys(minio, "copies"))
+    if clock_offset == "+0":
+        rewrite_keys(minio, "ledger")
+    assert_unresolved(fleet, "scene")
+
+
+def test_backup_of_a_bucket_without_an_origin_is_recognized(fleet: LocalFleet, minio: MinioServer) -> None:
+    fleet.nodes["ground"].environment |= make_clock_environment("-60")
+    release_and_remove(fleet, minio, "scene")
+    remove_keys(minio, "origin")
+    rewrite_keys(minio)
+    fleet.start_nodes()
+    assert_unresolved(fleet, "scene")
+
+
+def test_adopted_bucket_gives_no_receipt_for_an_absent_file(fleet: LocalFleet, minio: MinioServer) -> None:
+    release_and_remove(fleet, minio, "scene")
+    remove_keys(minio, "history")
+    ground = fleet.nodes["ground"]
+    ground.start()
+    wait_for_fault(ground, "store adopt")
+    wait_until(lambda: ground.send_request("POST", "/v1/stores/adopt").status == 200)
+    assert_unresolved(fleet, "scene")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a tenant's removal leaves the same state")
+def test_restore_of_a_bucket_in_place_gives_no_receipt_for_an_absent_file(fleet: LocalFleet,
+                                                                          minio: MinioServer) -> None:
+    release_and_remove(fleet, minio, "scene")
+    fleet.start_nodes()
+    assert_unresolved(fleet, "scene")
