@@ -12,4 +12,8 @@ and exceed the call timeout after 210 million. A store at the documented million
 **Rejected.** A complete index in memory needs 40 bytes for each ID, and the whole history at each start. A third record for each ID can be deleted
 like the other two.
 
+**Second reading.** This is a trade-off, and no proof. A durable index in each node's state would find old IDs in one read, but is a new component that
+grows without limit. The test shows a second window: another node's release enters the index only at the next check, about 2 s later. Closing
+it needs a read of every history chain before each commit. Both need two deletions inside `.crossflow/`, so neither was built.
+
 **Test.** `NeverRepeatsReleaseThatLacksItsMarkAndItsIndexEntry` is expected to fail.

@@ -7,4 +7,6 @@ instant. In the other it releases the file, the tenant takes it, and every disk 
 same time. The first history requires a release without an operator, and the second forbids it. Only the tenant knows the difference, and can
 discard a repeated file ID.
 
+**Second reading.** The proof holds. A clock cannot help, because the power loss can last as long as the other history.
+
 **Test.** `NeverRepeatsReleaseAfterARestoreOfTheStoreAndAllNodes` is expected to fail.

@@ -11,4 +11,7 @@ for no other name. If an upgraded node recorded a release elsewhere, or removed 
 The name is also the manifest that tenants read. So every release needs an entry in that directory. Moving the proofs would only double the
 limit. A new layout needs a store format that excludes older nodes, and was not implemented.
 
+**Second reading.** The argument holds. Using another directory only after `ENOSPC` is unsafe too: that error depends on the name's leaf of the
+index, whose space a removed marker frees, so an older node can create the name later.
+
 **Test.** `StagedContentTest.ReleasesMoreFilesThanOneDirectoryHolds` is expected to fail.

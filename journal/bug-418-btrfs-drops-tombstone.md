@@ -16,6 +16,10 @@ published. The expected failure passed, but a file that was removed from its wor
 changed during the rename (`WriteDuringTheRenameGivesNoReceipt`). Once the tenant has taken the file, both histories leave a claim, an
 intent and no tombstone, and they need opposite answers. So the node asks the operator.
 
+**Second failed attempt.** overlayfs refuses `RENAME_WHITEOUT`, but accepts `RENAME_EXCHANGE`. In a trial, an exchange with a placeholder file left that file as an atomic
+tombstone, and a repeated exchange was refused. But the placeholder must exist at `TENANT/FILE_ID` first, and stays after a crash. A tenant would take it for the
+release, which breaks the promise that the name appears complete by one rename. NFS supports neither flag.
+
 **Tests.** `CommittedContentTest.TombstoneIsSyncedBeforeTheDirectoryOfTheTenant` checks the order.
 No test in CI cuts the power of a Btrfs volume. The tester's script with a loop device passes.
 `CommittedContentTest.CrashBetweenTheRenameAndItsTombstoneNeedsNoOperator` shows the remaining case, and is expected to fail.

@@ -20,5 +20,7 @@ Removing the fence instead would let a late removal delete a real replacement.
 source. An older node renames only the staging directory, and giving that directory to a tenant is bug 107, which lost files. So the file waits
 for an upgraded node.
 
+**Second reading.** The argument holds. The older executable cannot change, and its only source is the directory whose descriptor a cleaner can hold.
+
 **Tests.** `AttemptThatIsResolvedAsLostDuringItsRenameIsNotPublished`, and with the older executable
 `test_earlier_version_cannot_replace_a_file_that_a_workspace_can_publish`. `test_earlier_version_finishes_a_claimed_publication` is expected to fail.

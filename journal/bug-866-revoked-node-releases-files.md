@@ -16,5 +16,8 @@ neighbors have the same state with and without a revocation elsewhere, and they 
 before each signature does not help, since a revocation during a store outage is not in it. Such files are intact; their tenant can fetch them with the
 earlier `ca.crt`. Stopping the node before its revocation avoids this.
 
+**Second reading.** The argument holds. A lease on the right to sign would bound the exposure, but would stop a working partition when it expires.
+Accepting or signing such releases again would trust the revoked key.
+
 **Tests.** `StoreHealthTest.RevokedNodeReleasesNothing`, `test_ground_node_without_its_store_learns_of_its_revocation` and
 `test_ground_node_that_is_revoked_while_it_has_no_link_signs_nothing`. `test_ground_node_that_is_revoked_in_another_partition_signs_nothing` is expected to fail.

@@ -13,5 +13,10 @@ that it also dropped the tenants' ACLs.
 on ext4 failed: the complete copy got the inode number of a temporary record that had just been deleted, and tar archived it as a link to that record.
 The file system chooses inode numbers, so no program that deletes files is safe from that command.
 
+**Second reading.** The argument holds. The wrong bytes are in the archive, and the tenant can read them before any node starts. A restored store counts as a
+copy, so that file gets no receipt, and `fetch`, `deliver` and `verify` check its hash.
+
+**Cost.** None.
+
 **Tests.** `test_documented_backup_that_overlaps_a_release_needs_an_adoption` runs the manual's commands.
 `test_one_archive_of_several_operands_holds_no_partial_release` is expected to fail.

@@ -80,6 +80,24 @@ def test_restored_proof_gives_no_receipt_for_an_absent_file(fleet: LocalFleet) -
     assert not list_released_ids(fleet.store_directory)
 
 
+@pytest.mark.skipif(not shutil.which("rsync"), reason="needs rsync")
+def test_restore_by_rsync_gives_no_receipt_for_an_absent_file(fleet: LocalFleet) -> None:
+    fleet.add_chain()
+    fleet.start_nodes()
+    send_file(fleet, "scene", "--wait")
+    backup = fleet.directory / "backup"
+    command = ["rsync", "-aH", "--delete"]
+    result = subprocess.run([*command, f"--exclude=/{TENANT}/scene", f"{fleet.store_directory}/", backup])
+    assert result.returncode in (0, 24)  # 24: a file has vanished.
+    # rsync compares whole seconds.
+    backup_time = (backup / ".crossflow/origin").stat().st_mtime
+    wait_until(lambda: (fleet.store_directory / ".crossflow/origin").stat().st_mtime > backup_time + 1, 30)
+    fleet.nodes["ground"].stop()
+    subprocess.run([*command, f"{backup}/", fleet.store_directory], check=True)
+    fleet.start_nodes()
+    assert_unresolved(fleet, "scene")
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a restore in place looks like a tenant's removal")
 def test_restore_in_place_gives_no_receipt_for_an_absent_file(fleet: LocalFleet) -> None:
     fleet.add_chain()
@@ -87,7 +105,7 @@ def test_restore_in_place_gives_no_receipt_for_an_absent_file(fleet: LocalFleet)
     ground = fleet.nodes["ground"]
     send_file(fleet, "scene", "--wait")
     ground.stop()
-    # All that `rsync --delete` changes if its backup has the proof of the file without the file.
+    # All that `rsync --delete --checksum` changes if its backup has the proof of the file without the file.
     shutil.rmtree(fleet.store_directory / TENANT / "scene")
     ground.start()
     assert_unresolved(fleet, "scene")

@@ -27,7 +27,11 @@ class DirectoryPublisher {
   Result<bool> is_published(const Attempt& first_attempt);
   Result<> resolve_publication(const Attempt& attempt, bool was_published);
   std::vector<std::string> create_unpublished_markers(std::span<const Attempt> attempts);
-  Result<std::string> read_copy_id() { return origin_.read_copy_id(); }
+  /// A ground node calls it at each check of the store.
+  Result<std::string> read_copy_id() {
+    origin_.update_modification_time();
+    return origin_.read_copy_id();
+  }
   /// Removes what the attempt has outside the staging area, except for its permanent records.
   Result<> discard_attempt(const Attempt& attempt);
 

@@ -1,5 +1,8 @@
 #include "storage/store_backends/store_origin.hpp"
 
+#include <fcntl.h>
+#include <sys/stat.h>
+
 #include <tuple>
 
 #include "base/field_parser.hpp"
@@ -43,6 +46,11 @@ Result<std::string> StoreOrigin::read_copy_id() {
   ASSIGN_OR_RETURN(const Bytes text, read_whole_file(file_system_, path));
   ASSIGN_OR_RETURN(const std::string identity, read_inode_identity(path));
   return as_string_view(text) == identity ? "" : identity;
+}
+
+void StoreOrigin::update_modification_time() {
+  if (&file_system_ != &get_posix_file_system()) return;
+  std::ignore = ::utimensat(AT_FDCWD, (state_path_ + "/" + kOriginKey).c_str(), nullptr, AT_SYMLINK_NOFOLLOW);
 }
 
 Result<> StoreOrigin::create_record(const std::string& path) {
