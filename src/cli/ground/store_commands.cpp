@@ -104,7 +104,9 @@ void add_store_commands(CLI::App& app, int& exit_code) {
   adopt->add_flag("--create", options->may_create, "Also accept a new, empty store");
   CLI::App* const resolve =
       add_command("resolve", "State whether tenants have had the files that 'show' lists", resolve_publications);
-  resolve->add_option("--as", options->outcome, "'published' acknowledges each file; 'lost' delivers it again, or on S3 allows 'fleet resend'")
+  resolve
+      ->add_option("--as", options->outcome,
+                   "'published' acknowledges each file; 'lost' delivers it again, or on S3 allows 'fleet resend'")
       ->required()
       ->check(CLI::IsMember({"published", "lost"}));
   resolve->add_option("file", options->files, "TENANT/FILE_ID")->required();

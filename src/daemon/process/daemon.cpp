@@ -56,7 +56,8 @@ class Daemon {
  public:
   /// A reload updates `configuration`. A stop signal sets `is_stopping`.
   Daemon(NodeConfiguration& configuration, Credentials& credentials, const DaemonComponents& components,
-         StateDirectory& state_directory, ChangeSupervisor& change_supervisor, SandboxMonitor& sandbox_monitor, std::atomic<bool>& is_stopping)
+         StateDirectory& state_directory, ChangeSupervisor& change_supervisor, SandboxMonitor& sandbox_monitor,
+         std::atomic<bool>& is_stopping)
       : configuration_(configuration),
         credentials_(credentials),
         components_(components),
@@ -322,7 +323,8 @@ Result<> run_until_stop_signal(NodeConfiguration& configuration, std::unique_ptr
     change_supervisor.prepare_start(state_directory.get_access_path(), TimePoint::clock::now());
     configure_log(configuration.log);
     std::jthread watchdog;  // Outlives the daemon, whose destructor waits for its threads.
-    Daemon daemon(configuration, *credentials, components, state_directory, change_supervisor, sandbox_monitor, is_stopping);
+    Daemon daemon(configuration, *credentials, components, state_directory, change_supervisor, sandbox_monitor,
+                  is_stopping);
     Result<> result = daemon.run();
     if (!result && !change_supervisor.handle_start_failure(result.error())) return result;
     if (!is_stopping) watchdog = start_restart_watchdog();

@@ -13,8 +13,8 @@
 #include "daemon/satellite/satellite_operations.hpp"
 #include "daemon/satellite/transfer_routes.hpp"
 #include "daemon/satellite/transfer_service.hpp"
-#include "daemon/watch/directory_watcher.hpp"
 #include "daemon/satellite/upload_journal.hpp"
+#include "daemon/watch/directory_watcher.hpp"
 #include "node/satellite/satellite_node.hpp"
 
 namespace crossflow {

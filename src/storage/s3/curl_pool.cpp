@@ -86,7 +86,8 @@ class CurlTransfer {
     response_.content_length = std::max<curl_off_t>(content_length, 0);
     response_.sha256_header = get_header("x-amz-checksum-sha256");
     response_.entity_tag = get_header("ETag");
-    response_.modification_time_s = std::max<std::time_t>(curl_getdate(get_header("Last-Modified").c_str(), nullptr), 0);
+    response_.modification_time_s =
+        std::max<std::time_t>(curl_getdate(get_header("Last-Modified").c_str(), nullptr), 0);
     response_.has_request_id = !get_header("x-amz-request-id").empty();
     response_.was_repeated = try_count_ > 1;
     return std::move(response_);

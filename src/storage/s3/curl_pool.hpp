@@ -32,7 +32,7 @@ struct CurlResponse {
   std::string sha256_header;  ///< The value of x-amz-checksum-sha256, if any.
   std::string entity_tag;
   std::int64_t modification_time_s = 0;  ///< Last-Modified as a Unix time, or 0.
-  bool has_request_id = false;  ///< It has the header x-amz-request-id.
+  bool has_request_id = false;           ///< It has the header x-amz-request-id.
   std::chrono::seconds retry_after{};
   bool was_repeated = false;  ///< An earlier try may have taken effect too.
 };

@@ -161,9 +161,10 @@ std::vector<Result<S3Response>> S3Client::send_requests(std::span<const S3Reques
       responses[index] = reply.and_then([&](CurlResponse& response) -> Result<S3Response> {
         response.was_repeated = was_repeated;
         if (unconfirmed_indices.contains(index)) {
-          return make_error(ErrorCode::Unavailable,
-                            "{} {}{}/{} got HTTP {} without x-amz-request-id, and no list confirms it, so it may be a gateway's page",
-                            requests[index].method, kS3Scheme, settings_.bucket, requests[index].key, response.status);
+          return make_error(
+              ErrorCode::Unavailable,
+              "{} {}{}/{} got HTTP {} without x-amz-request-id, and no list confirms it, so it may be a gateway's page",
+              requests[index].method, kS3Scheme, settings_.bucket, requests[index].key, response.status);
         }
         if (requests[index].method == "HEAD" && response.status == 404)
           return tl::make_unexpected(fetch_absence_error(requests[index].key, *credentials));

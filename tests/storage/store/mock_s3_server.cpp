@@ -131,7 +131,8 @@ struct Bucket {
       if (!key.starts_with(prefix)) continue;
       const std::string name = request.query.contains("delimiter") ? key.substr(0, key.find('/', prefix.size())) : key;
       items[name] = name == key
-                        ? fmt::format("<Contents>{}{}</Contents>", make_element("Key", key), make_element("ETag", make_entity_tag(content)))
+                        ? fmt::format("<Contents>{}{}</Contents>", make_element("Key", key),
+                                      make_element("ETag", make_entity_tag(content)))
                         : fmt::format("<CommonPrefixes>{}</CommonPrefixes>", make_element("Prefix", name + "/"));
     }
     return make_page(items, request.query["continuation-token"], "NextContinuationToken");
