@@ -1,0 +1,35 @@
+"""`usage` covers the satellites of all ground nodes that share a store."""
+
+import json
+import re
+import time
+
+import pytest
+from local_fleet import TENANT, LocalFleet, link_nodes, run_crossflow, wait_until
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each slot keeps the largest sum of one ground node")
+def test_entitlements_of_unconnected_ground_nodes_add_up(fleet: LocalFleet) -> None:
+    def read_sampled_bytes(ground):
+        match = re.search(r"tenant_entitled_bytes_total\{.*\} (.*)", ground.send_request("GET", "/metrics/fleet").text)
+        return float(match[1]) if match else 0
+
+    def read_recorded_bytes():
+        output = run_crossflow("usage", "--json", "--store", fleet.store_directory, "--tenant", TENANT).stdout
+        return json.loads(output)["entitled_bytes"] or 0
+
+    roles = "satellite", "station", "ground"
+    regions = [[fleet.add_node(f"{role}-{index}", role) for role in roles] for index in range(2)]
+    for satellite, station, ground in regions:
+        link_nodes(satellite, station, 8)
+        link_nodes(station, ground, 100)
+    fleet.start_nodes()
+    for satellite, _, _ in regions:
+        satellite.send_files("--wait", "-", input="x")
+        satellite.send_files("-", input="x" * 50_000_000)
+    wait_until(lambda: all(read_sampled_bytes(ground) > 4_000_000 for _, _, ground in regions))
+    for satellite, _, _ in regions:
+        satellite.stop()
+    time.sleep(6)  # The last reports expire, so the sums stop growing.
+    expected_bytes = 0.9 * sum(read_sampled_bytes(ground) for _, _, ground in regions)
+    wait_until(lambda: read_recorded_bytes() > expected_bytes, timeout_s=12)  # A node writes every 10 s.
