@@ -14,7 +14,8 @@ paths:
       description: >
         Each further query parameter named metadata.KEY sets one metadata value. With Content-Length and
         "Expect: 100-continue", a refusal arrives before the body is sent. The body is the whole file, so Content-Range,
-        a compression header, multipart/form-data or a wrong Content-MD5 gives status 400. A file ID whose transfer is
+        a compression header, multipart/form-data, a wrong Content-MD5 or invalid product metadata gives status 400.
+        A file ID whose transfer is
         cancelling, cancelled or conflict gives status 409. After status 503 the spool may hold the file, so repeat it
         with the same file_id.
       parameters:

@@ -192,11 +192,8 @@ class SendCommand {
     if (options_.file_id) return *options_.file_id;
     if (!options_.product_id) return generate_file_id();
     // A repeated command must not add members to the product.
-    const auto derive_id = [](const std::string& text) {
-      return to_hex(compute_sha256(as_byte_view(text))).substr(0, 32);
-    };
-    const std::string member_id = derive_id(*options_.product_id + "/" + name);
-    return member_id == options_.replaced_file_id ? derive_id(member_id) : member_id;
+    const std::string origin = options_.replaced_file_id.value_or(*options_.product_id + "/" + name);
+    return to_hex(compute_sha256(as_byte_view(origin))).substr(0, 32);
   }
 
   /// Further connections could exceed the node's limit, so they need a command that retries.

@@ -85,7 +85,8 @@ class TransferCommand {
   Result<> apply_to_transfers(TransferAction action) {
     const Result<EventPage> latest = client_.poll_events("latest", 0s);
     if (!latest && latest.error().code == ErrorCode::InvalidArgument && action == TransferAction::Show) {
-      if (const auto node = client_.get_node_report(); node && node->identity.role == Role::Ground) {
+      ASSIGN_OR_RETURN(const NodeReport node, client_.get_node_report());
+      if (node.identity.role == Role::Ground) {
         print_remote_status(client_options_, options_, output_);
         return {};
       }

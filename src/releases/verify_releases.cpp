@@ -90,8 +90,10 @@ class VerificationReport {
     fmt::print("{}\n", dump_json(json));
   }
 
+  [[nodiscard]] bool is_empty() const { return release_count_ == 0; }
+
   [[nodiscard]] Result<> get_outcome() const {
-    if (release_count_ == 0) return make_error(ErrorCode::NotFound, "the store holds no matching released file");
+    if (is_empty()) return make_error(ErrorCode::NotFound, "the store holds no matching released file");
     if (failure_count_ == 0) return {};
     return make_error(error_code_, "{} of {} releases failed", failure_count_, release_count_);
   }
@@ -157,7 +159,8 @@ Result<> verify_store(const ReceiptVerifier& verifier, const ReleaseOptions& opt
         "crossflow: note: not checked: {} releases that were taken or removed, and {} that are not published yet\n",
         removed_count.load(), absent_count - removed_count);
   }
-  return selection.add_ledger_losses(report.get_outcome());
+  const bool has_only_skipped_releases = options.skips_removed && removed_count > 0 && report.is_empty();
+  return selection.add_ledger_losses(has_only_skipped_releases ? Result<>() : report.get_outcome());
 }
 
 }  // namespace
