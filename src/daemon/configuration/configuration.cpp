@@ -217,6 +217,8 @@ Result<> check_configured_resources(const NodeConfiguration& configuration) {
     if (std::error_code error; !fs::is_directory(watch.directory, error))
       return make_key_error(configuration, "watch.directory",
                             watch.directory + " is not an accessible directory; create it");
+    if (const Result<> result = watch.check_ignore_patterns(); !result)
+      return make_key_error(configuration, "watch.ignore", result.error().message);
   }
   return {};
 }

@@ -10,6 +10,18 @@ bool is_future_time(Duration time) {
   return time > std::chrono::system_clock::now().time_since_epoch() + kMaxClockSkew;
 }
 
+/// Returns the names that a marker of `name` can have.
+std::vector<std::string> list_marker_names(const WatchSettings& settings, const std::string& name) {
+  std::vector<std::string> names = {settings.marker};
+  for (std::string target = name; !target.empty(); target.resize(get_parent_name(target).size()))
+    names.insert(names.end(), {target + settings.marker, target + '/' + settings.marker});
+  return names;
+}
+
+Digest compute_order_key(const std::string& marker_name, const std::string& name, const struct stat& status) {
+  return compute_fingerprint(fmt::format("/{} precedes /{}", marker_name, name), status);
+}
+
 }  // namespace
 
 std::optional<Duration> find_write_time(const WatchSettings& settings, const std::string& name) {
@@ -23,13 +35,16 @@ void Declarations::add_fingerprint(const Digest& fingerprint) { log_index_error(
 
 void Declarations::sweep_fingerprints() { log_index_error(index_.sweep_fingerprints()); }
 
-MarkerCoverage Declarations::find_marker_coverage(const std::string& name, const struct stat& status) {
+MarkerCoverage Declarations::find_marker_coverage(const std::string& name, const struct stat& status,
+                                                  const MarkerFilter& is_earlier_marker) {
   const Duration change_time = to_duration(status.st_ctim);
-  const auto compare_marker = [&](const std::string& prefix) {
-    const std::string marker_name = prefix + settings_.marker;
+  const auto compare_marker = [&](const std::string& marker_name) {
     const std::optional<Duration> marker_time = find_write_time(settings_, marker_name);
     const std::optional<struct stat> marker = marker_time ? read_entry_status(settings_, marker_name) : std::nullopt;
     if (!marker) return MarkerCoverage::None;
+    if (marker_time == change_time &&
+        (has_fingerprint(compute_order_key(marker_name, name, status)) || is_earlier_marker(marker_name)))
+      return MarkerCoverage::None;
     // A file that is also ahead of the clock has its timestamps from before the step.
     const bool has_same_clock = !is_future_marker(marker_name, *marker) || is_future_time(change_time);
     if (has_same_clock && marker_time >= change_time) return MarkerCoverage::Complete;
@@ -37,10 +52,18 @@ MarkerCoverage Declarations::find_marker_coverage(const std::string& name, const
                ? MarkerCoverage::Ambiguous
                : MarkerCoverage::None;
   };
-  MarkerCoverage coverage = compare_marker("");
-  for (std::string target = name; !target.empty(); target.resize(get_parent_name(target).size()))
-    coverage = std::max({coverage, compare_marker(target), compare_marker(target + '/')});
+  MarkerCoverage coverage = MarkerCoverage::None;
+  for (const std::string& marker_name : list_marker_names(settings_, name))
+    coverage = std::max(coverage, compare_marker(marker_name));
   return coverage;
+}
+
+void Declarations::save_marker_order(const std::string& name, const struct stat& status,
+                                     const MarkerFilter& is_earlier_marker) {
+  for (const std::string& marker_name : list_marker_names(settings_, name)) {
+    if (is_earlier_marker(marker_name) && find_write_time(settings_, marker_name) == to_duration(status.st_ctim))
+      add_fingerprint(compute_order_key(marker_name, name, status));
+  }
 }
 
 bool Declarations::is_future_marker(const std::string& name, const struct stat& status) {

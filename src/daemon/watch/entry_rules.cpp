@@ -55,8 +55,11 @@ bool remove_empty_directory(const WatchSettings& settings, const std::string& na
 }
 
 bool is_ignored(const WatchSettings& settings, std::string_view name) {
-  return !find_marker_target(settings, name) && !find_path_before_removal(name) &&
-         matches_ignore_patterns(settings, name);
+  return !find_marker_target(settings, name) && is_ignored_directory(settings, name);
+}
+
+bool is_ignored_directory(const WatchSettings& settings, std::string_view name) {
+  return !find_path_before_removal(name) && matches_ignore_patterns(settings, name);
 }
 
 std::optional<std::string> find_marker_target(const WatchSettings& settings, std::string_view name) {

@@ -28,6 +28,8 @@ bool remove_empty_directory(const WatchSettings& settings, const std::string& na
 
 /// Tests only the last component. A marker and a name with kRemovalPrefix are never ignored.
 bool is_ignored(const WatchSettings& settings, std::string_view name);
+/// A directory is no marker, whatever its name.
+bool is_ignored_directory(const WatchSettings& settings, std::string_view name);
 
 /// Returns the file or directory that the marker `name` declares finished, or nullopt if `name` is no marker. With the
 /// marker ".done", both "a/b.done" and "a/b/.done" give "a/b". A name that is ignored with and without the suffix is no

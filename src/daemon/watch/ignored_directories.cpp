@@ -15,10 +15,12 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr std::uint32_t kWatchMask = IN_CREATE | IN_MOVE | IN_ONLYDIR;
+constexpr std::uint32_t kWatchMask = IN_CREATE | IN_MOVE | IN_MOVE_SELF | IN_ONLYDIR;
 /// An eighth of the lowest default of fs.inotify.max_user_watches, so that a tree such as .git leaves enough watches
 /// for the files that are sent.
 constexpr std::size_t kMaxSubdirectories = 1024;
+/// A further name is judged by its timestamps, which are then clearly later.
+constexpr std::size_t kMaxLaterNames = 1024;
 
 /// It waits for no file server and mounts nothing.
 std::optional<std::pair<std::uint32_t, std::uint32_t>> find_device(const std::string& path) {
@@ -38,13 +40,34 @@ void IgnoredDirectories::add_tree(const std::string& name) {
             {{"directory", root_ + '/' + name}, {"reason", "no inotify instance; see fs.inotify.max_user_instances"}});
 }
 
-void IgnoredDirectories::remove_tree(const std::string& name) {
+void IgnoredDirectories::mark_moved_tree(const std::string& name) {
   const std::string prefix = name + '/';
   for (auto& [watch, directory] : directories_) {
     if (!directory.prefix.starts_with(prefix)) continue;
-    inotify_rm_watch(descriptor_.get(), watch);
+    moved_watches_.insert(watch);
     set_kind(directory, Kind::Removed);
   }
+}
+
+void IgnoredDirectories::remove_moved_directories() {
+  for (const int watch : std::exchange(moved_watches_, {})) inotify_rm_watch(descriptor_.get(), watch);
+  // A rename that the tree's queue has not shown by the next read has ended in an ignored directory.
+  std::erase_if(renamed_watches_, [&](int watch) {
+    const auto entry = directories_.find(watch);
+    if (entry == directories_.end()) return true;
+    if (!std::exchange(entry->second.is_rename_old, true)) return false;
+    entry->second.later_names.reset();
+    return true;
+  });
+}
+
+std::set<std::string> IgnoredDirectories::list_later_names(const std::optional<FileIdentity>& directory) const {
+  for (const int watch : moved_watches_) {
+    const auto entry = directories_.find(watch);
+    if (entry != directories_.end() && entry->second.identity == directory)
+      return entry->second.later_names.value_or(std::set<std::string>());
+  }
+  return {};
 }
 
 bool IgnoredDirectories::read_changes(const FileHandler& handle_file) {
@@ -56,16 +79,27 @@ bool IgnoredDirectories::read_changes(const FileHandler& handle_file) {
     if ((event.mask & IN_Q_OVERFLOW) != 0) is_complete = false;
     const auto directory = directories_.find(event.watch);
     if (directory == directories_.end()) continue;
+    WatchedDirectory& state = directory->second;
+    if ((event.mask & IN_MOVE_SELF) != 0) {
+      for (auto& [watch, other] : directories_) {
+        if (!other.prefix.starts_with(state.prefix)) continue;
+        other.later_names.emplace();
+        other.is_rename_old = false;
+        renamed_watches_.insert(watch);
+      }
+    }
+    if ((event.mask & IN_CREATE) != 0 && state.later_names && state.later_names->size() < kMaxLaterNames)
+      state.later_names->insert(event.name);
     if ((event.mask & IN_IGNORED) != 0) {
-      set_kind(directory->second, Kind::Removed);
+      set_kind(state, Kind::Removed);
       directories_.erase(directory);
     }
     if (event.name.empty()) continue;
-    const std::string name = directory->second.prefix + event.name;
+    const std::string name = state.prefix + event.name;
     if ((event.mask & IN_ISDIR) == 0) {
       if ((event.mask & IN_MOVED_TO) == 0) handle_file(name, event);
     } else if ((event.mask & IN_MOVED_FROM) != 0) {
-      remove_tree(name);
+      mark_moved_tree(name);
     } else {
       add_directories(name, Kind::Subdirectory);
     }
@@ -99,8 +133,12 @@ std::vector<std::string> IgnoredDirectories::add_directory(const std::string& na
   const std::string path = get_descriptor_path(directory->get());
   const int watch = inotify_add_watch(descriptor_.get(), path.c_str(), kWatchMask);
   if (watch < 0) return {};
-  directories_[watch].prefix = name + '/';
-  set_kind(directories_[watch], kind);
+  WatchedDirectory& state = directories_[watch];
+  state.prefix = name + '/';
+  state.identity = find_file_identity(path);
+  state.later_names.reset();
+  set_kind(state, kind);
+  moved_watches_.erase(watch);
 
   std::vector<std::string> names;
   std::error_code error;

@@ -2,8 +2,10 @@
 #pragma once
 
 #include <functional>
+#include <set>
 #include <unordered_map>
 
+#include "api/file_identity.hpp"
 #include "base/posix.hpp"
 #include "daemon/watch/inotify_events.hpp"
 
@@ -20,19 +22,25 @@ class IgnoredDirectories {
 
   /// Watches the ignored directory `name`, and the directories below it up to a limit.
   void add_tree(const std::string& name);
-  /// Stops watching `name` and the directories below it.
-  void remove_tree(const std::string& name);
+  /// Selects `name` and the directories below it for remove_moved_directories(), unless they are added again.
+  void mark_moved_tree(const std::string& name);
+  /// Call it at the end of each read of the tree's events.
+  void remove_moved_directories();
+  /// Returns the names that were created in `directory` after it or an ancestor had been renamed.
+  [[nodiscard]] std::set<std::string> list_later_names(const std::optional<FileIdentity>& directory) const;
   /// Returns false if it can have missed an event.
   bool read_changes(const FileHandler& handle_file);
   /// Readable when read_changes() has work. Negative until the first directory is watched.
   [[nodiscard]] int get_descriptor() const { return descriptor_.get(); }
 
  private:
-  /// A Removed directory can still have queued events.
   enum class Kind : std::uint8_t { Top, Subdirectory, Removed };
   struct WatchedDirectory {
     std::string prefix;
     Kind kind = Kind::Removed;
+    std::optional<FileIdentity> identity;
+    std::optional<std::set<std::string>> later_names;  ///< Set once the queue has shown its rename, or an ancestor's.
+    bool is_rename_old = false;                        ///< That was before the current read.
   };
 
   void add_directories(const std::string& name, Kind kind);
@@ -45,6 +53,8 @@ class IgnoredDirectories {
   bool lacks_instance_ = false;
   std::unordered_map<int, WatchedDirectory> directories_;  // By watch descriptor.
   std::size_t subdirectory_count_ = 0;
+  std::set<int> moved_watches_;
+  std::set<int> renamed_watches_;  // Of the directories with later_names.
 };
 
 }  // namespace crossflow

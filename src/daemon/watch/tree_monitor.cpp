@@ -2,6 +2,7 @@
 
 #include "api/file_reader.hpp"
 #include "api/trusted_path.hpp"
+#include "daemon/watch/entry_rules.hpp"
 #include "storage/naming/names.hpp"
 
 namespace crossflow {
@@ -20,6 +21,14 @@ TreeObserver::Change get_change(std::uint32_t mask) {
   if ((mask & IN_CREATE) != 0) return Created;
   if ((mask & IN_CLOSE_WRITE) != 0) return Closed;
   return (mask & IN_MODIFY) != 0 ? Written : Touched;
+}
+
+/// A file that is ahead of the clock was written before a backward step.
+bool is_written_after(const std::string& path, Duration time) {
+  struct stat status{};
+  return lstat(path.c_str(), &status) == 0 && S_ISREG(status.st_mode) &&
+         std::min(to_duration(status.st_mtim), to_duration(status.st_ctim)) > time &&
+         to_duration(status.st_ctim) <= std::chrono::system_clock::now().time_since_epoch() + kMaxClockSkew;
 }
 
 }  // namespace
@@ -49,7 +58,7 @@ bool TreeMonitor::scan_entry(const std::string& name, TreeObserver& observer) {
   return true;
 }
 
-bool TreeMonitor::scan_directory(const std::string& name, TreeObserver& observer, const std::string* previous_name) {
+bool TreeMonitor::scan_directory(const std::string& name, TreeObserver& observer, DirectoryRename* rename) {
   const std::string prefix = name.empty() ? "" : name + '/';
   if (static_cast<std::size_t>(std::ranges::count(prefix, '/')) >= kMaxFileNameDepth) {
     observer.on_directory(name,
@@ -71,8 +80,14 @@ bool TreeMonitor::scan_directory(const std::string& name, TreeObserver& observer
   bool is_new_and_empty = false;
   if (const int watch = inotify_add_watch(descriptor_.get(), path.c_str(), kWatchMask); watch >= 0) {
     is_new_and_empty = directories_.insert_or_assign(watch, prefix).second;
+    is_new_and_empty |= moved_watches_.erase(watch) != 0;
   } else if (errno == ENOSPC) {
     result = make_error(ErrorCode::NoSpace, "only scans find new files here; raise fs.inotify.max_user_watches");
+  }
+  std::set<std::string> later_names;
+  if (rename != nullptr) {
+    read_ignored_directories(observer);  // The new watch reports each creation that follows this read.
+    later_names = ignored_directories_.list_later_names(find_file_identity(path));
   }
   bool is_complete = true;
   std::error_code error;
@@ -83,10 +98,13 @@ bool TreeMonitor::scan_directory(const std::string& name, TreeObserver& observer
     const bool is_directory = !entry->is_symlink(type_error) && entry->is_directory(type_error);
     const bool is_ignored = is_directory && is_ignored_(entry_name);
     if (is_ignored) ignored_directories_.add_tree(entry_name);
-    if (is_directory && !is_ignored) {
-      is_complete &= scan_directory(entry_name, observer, previous_name);
-    } else if (previous_name != nullptr) {
-      observer.on_renamed_entry(entry_name, *previous_name, /*is_ancestor_renamed=*/true);
+    if (rename != nullptr &&
+        (later_names.contains(entry->path().filename()) || is_written_after(entry->path(), rename->latest_time))) {
+      rename->later_names.push_back(entry_name);
+    } else if (is_directory && !is_ignored) {
+      is_complete &= scan_directory(entry_name, observer, rename);
+    } else if (rename != nullptr) {
+      observer.on_renamed_entry(entry_name, rename->previous_name, /*is_ancestor_renamed=*/true);
     } else {
       observer.on_entry(entry_name, TreeObserver::Change::Found);
     }
@@ -95,6 +113,18 @@ bool TreeMonitor::scan_directory(const std::string& name, TreeObserver& observer
     result = make_error(ErrorCode::Io, "cannot read the directory: {}", error.message());
   observer.on_directory(name, result, is_new_and_empty);
   return is_complete && !error;
+}
+
+void TreeMonitor::scan_renamed_directory(const std::string& name, const std::string& previous_name,
+                                         TreeObserver& observer) {
+  struct stat parent{};
+  // The root directory of FAT has no timestamps.
+  const bool has_time =
+      stat(fmt::format("{}/{}", root_, get_parent_name(name)).c_str(), &parent) == 0 && parent.st_ctim.tv_sec > 0;
+  DirectoryRename rename{previous_name, has_time ? to_duration(parent.st_ctim) : Duration::max()};
+  scan_directory(name, observer, &rename);
+  if (rename.later_names.empty()) observer.on_renamed_directory(name, previous_name);
+  for (const std::string& later_name : rename.later_names) scan_entry(later_name, observer);
 }
 
 bool TreeMonitor::read_changes(TreeObserver& observer) {
@@ -109,7 +139,8 @@ bool TreeMonitor::read_queued_events(TreeObserver& observer) {
   const std::optional<std::vector<InotifyEvent>> events = read_inotify_events(descriptor_.get());
   if (!events) return false;
   // The source of a rename is queued first, so this order finds that of each event.
-  const std::size_t new_source_count = read_ignored_directories(observer);
+  uncertain_read_count_ = std::max(uncertain_read_count_ - 1, 0);
+  read_ignored_directories(observer);
   bool is_complete = true;
   for (const InotifyEvent& event : *events) {
     if ((event.mask & (IN_Q_OVERFLOW | IN_UNMOUNT)) != 0) is_complete = false;
@@ -122,19 +153,21 @@ bool TreeMonitor::read_queued_events(TreeObserver& observer) {
       handle_event(directory->second + event.name, event.mask, event.cookie, observer);
     }
   }
+  for (const int watch : std::exchange(moved_watches_, {})) inotify_rm_watch(descriptor_.get(), watch);
+  ignored_directories_.remove_moved_directories();
+  const std::size_t new_source_count = std::exchange(new_source_count_, 0);
   // The next read can have the other event of each new source.
   while (rename_sources_.size() > kMaxRenameSources + new_source_count) rename_sources_.erase(rename_sources_.begin());
   return is_complete;
 }
 
-std::size_t TreeMonitor::read_ignored_directories(TreeObserver& observer) {
-  const std::size_t previous_count = rename_sources_.size();
+void TreeMonitor::read_ignored_directories(TreeObserver& observer) {
   const bool is_complete = ignored_directories_.read_changes([&](const std::string& name, const InotifyEvent& event) {
     if ((event.mask & IN_CREATE) != 0) return observer.on_ignored_file(name);
     rename_sources_[event.cookie] = name;
+    ++new_source_count_;
   });
-  uncertain_read_count_ = is_complete ? std::max(uncertain_read_count_ - 1, 0) : 2;
-  return rename_sources_.size() - previous_count;
+  if (!is_complete) uncertain_read_count_ = 2;
 }
 
 void TreeMonitor::handle_event(const std::string& name, std::uint32_t mask, std::uint32_t cookie,
@@ -144,18 +177,19 @@ void TreeMonitor::handle_event(const std::string& name, std::uint32_t mask, std:
   if ((mask & IN_MOVED_FROM) != 0 && (mask & IN_ISDIR) != 0) {
     const std::string moved_prefix = name + '/';
     for (const auto& [watch, prefix] : directories_) {
-      if (prefix.starts_with(moved_prefix)) inotify_rm_watch(descriptor_.get(), watch);
+      if (prefix.starts_with(moved_prefix)) moved_watches_.insert(watch);
     }
-    ignored_directories_.remove_tree(name);
+    ignored_directories_.mark_moved_tree(name);
   }
   const bool is_renamed = (mask & IN_MOVED_TO) != 0;
   const std::string previous_name = is_renamed && rename_sources_.contains(cookie) ? rename_sources_[cookie] : "";
   const TreeObserver::Change change = get_change(mask);
   if ((mask & IN_ISDIR) != 0 && !is_directory && change != TreeObserver::Change::Removed)
     ignored_directories_.add_tree(name);
-  if (is_directory && change != TreeObserver::Change::Removed) {
-    scan_directory(name, observer, is_renamed ? &previous_name : nullptr);
-    if (is_renamed) observer.on_renamed_directory(name, previous_name);
+  if (is_directory && is_renamed) {
+    scan_renamed_directory(name, previous_name, observer);
+  } else if (is_directory && change != TreeObserver::Change::Removed) {
+    scan_directory(name, observer);
   } else if (is_renamed && previous_name.empty() && uncertain_read_count_ > 0) {
     observer.on_entry(name, TreeObserver::Change::Created);  // Its former name can have been that of a partial copy.
   } else if (is_renamed) {

@@ -4,10 +4,12 @@
 #include <array>
 #include <functional>
 #include <map>
+#include <set>
 #include <string>
 #include <unordered_map>
 
 #include "api/file_identity.hpp"
+#include "base/time.hpp"
 #include "daemon/watch/ignored_directories.hpp"
 
 namespace crossflow {
@@ -34,7 +36,7 @@ class TreeObserver {
                                 bool is_ancestor_renamed) = 0;
   /// Reports the creation of a file within an ignored directory.
   virtual void on_ignored_file(const std::string& name) = 0;
-  /// Follows the reports of the entries of a directory that a rename has put at `name`.
+  /// Follows the reports of the entries of a directory that a rename has put at `name`, unless one of them is later.
   virtual void on_renamed_directory(const std::string& name, const std::string& previous_name) = 0;
   /// Follows the reports of the directory's entries. The name of the root is empty.
   virtual void on_directory(const std::string& name, const Result<>& result, bool is_new_and_empty) = 0;
@@ -61,11 +63,17 @@ class TreeMonitor {
   [[nodiscard]] bool has_root_at(const std::string& path) const;
 
  private:
+  struct DirectoryRename {
+    std::string previous_name;
+    Duration latest_time;                  ///< At which the rename can have happened.
+    std::vector<std::string> later_names;  ///< Of the entries that were created or written after it.
+  };
+
   TreeMonitor(std::string root, NameFilter is_ignored, FileDescriptor descriptor);
-  /// With `previous_name`, the entries are reported as renamed.
-  bool scan_directory(const std::string& name, TreeObserver& observer, const std::string* previous_name = nullptr);
-  /// Returns the number of rename sources that it has added.
-  std::size_t read_ignored_directories(TreeObserver& observer);
+  /// With `rename`, reports the entries as renamed, or adds them to its later_names.
+  bool scan_directory(const std::string& name, TreeObserver& observer, DirectoryRename* rename = nullptr);
+  void scan_renamed_directory(const std::string& name, const std::string& previous_name, TreeObserver& observer);
+  void read_ignored_directories(TreeObserver& observer);
   bool read_queued_events(TreeObserver& observer);
   void handle_event(const std::string& name, std::uint32_t mask, std::uint32_t cookie, TreeObserver& observer);
 
@@ -76,6 +84,9 @@ class TreeMonitor {
       root_identity_;  // Reset when the root is deleted, because its inode number is then reused.
   std::unordered_map<int, std::string> directories_;     // The prefix of each one's names, by watch descriptor.
   std::map<std::uint32_t, std::string> rename_sources_;  // The names of recent IN_MOVED_FROM events, by cookie.
+  std::size_t new_source_count_ = 0;                     // Of those from ignored directories, in this read.
+  /// Removed at the end of a read, unless a scan has found them again. Their later events then have the new names.
+  std::set<int> moved_watches_;
   IgnoredDirectories ignored_directories_{root_};
   int uncertain_read_count_ = 0;  // In this many reads, a rename without a source can come from an ignored directory.
 };

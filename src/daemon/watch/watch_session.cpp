@@ -86,6 +86,7 @@ class WatchSession final : private TreeObserver {
     // The first call finds the last declarations, and the second saves them for the next start.
     read_changes();
     read_changes();
+    for (const auto& [name, state] : pending_) save_marker_order(name);
   }
 
  private:
@@ -102,6 +103,8 @@ class WatchSession final : private TreeObserver {
     bool is_rewritten = false;
     std::optional<FileVersion> declared_version;  ///< What is_renamed and is_declared apply to.
     std::optional<Digest> content_hash;           ///< Of the file with `fingerprint`.
+    /// Orders its last write or rename, or a marker's last event, within a clock tick. 0 if none was seen.
+    std::uint64_t event_number = 0;
   };
   using PendingEntries = std::map<std::string, PendingEntry, std::less<>>;
   using Entry = PendingEntries::iterator;
@@ -181,6 +184,9 @@ class WatchSession final : private TreeObserver {
     if (entry == pending_.end()) return;
     PendingEntry& state = entry->second;
     const TimePoint now = TimePoint::clock::now();
+    if (change == Change::Created || change == Change::Written ||
+        (change != Change::Found && find_marker_target(settings_, name)))
+      state.event_number = ++event_count_;
     // A write costs no system call here. The next close or check finds the new fingerprint.
     if (change == Change::Written) return record_write(state, now);
     if (change == Change::Created) state.is_renamed = state.is_declared = false;
@@ -208,7 +214,8 @@ class WatchSession final : private TreeObserver {
         .settle_time = get_settle_time(),
         .unclosed_write_time = previous == pending_.end() ? std::nullopt : previous->second.unclosed_write_time,
         .is_renamed = is_ancestor_renamed || settings_.completion != CompletionMode::Observed ||
-                      !temporary_files_.record_rename(name, previous_name)};
+                      !temporary_files_.record_rename(name, previous_name),
+        .event_number = is_ancestor_renamed ? 0 : ++event_count_};
     const TimePoint now = TimePoint::clock::now();
     if (previous != pending_.end() && previous->second.check_time && !read_entry_status(settings_, previous_name))
       schedule_check(previous, now);
@@ -229,8 +236,9 @@ class WatchSession final : private TreeObserver {
     erase_finished_directories(name);
     const bool accepts_renames =
         settings_.completion == CompletionMode::Observed || settings_.completion == CompletionMode::Rename;
-    if (settings_.removes_files && accepts_renames && (previous_name.empty() || is_ignored(settings_, previous_name)) &&
-        !pending_.contains(name) && has_entry_within(pending_, name, ""))
+    if (settings_.removes_files && accepts_renames &&
+        (previous_name.empty() || is_ignored_directory(settings_, previous_name)) && !pending_.contains(name) &&
+        has_entry_within(pending_, name, ""))
       finished_directories_.insert(name + '/');
   }
 
@@ -338,12 +346,12 @@ class WatchSession final : private TreeObserver {
     const bool is_lost = detect_loss(name, *status);
     if (sent_files_.has_file(name, *status) && !settings_.removes_files)
       return is_lost || damaged_names_.contains(name) || (entry != pending_.end() && entry->second.is_rewritten);
-    if (is_ignored(settings_, name)) {
+    if (S_ISDIR(status->st_mode) ? is_ignored_directory(settings_, name) : is_ignored(settings_, name)) {
       status_.record_entry(name, EntryState::Ignored, "its name matches a pattern of the key ignore");
       return false;
     }
     if (is_declared_finished(name, *status) || sent_files_.find_version(name, *status)) return true;
-    if (declarations_.find_marker_coverage(name, *status) == MarkerCoverage::Ambiguous) {
+    if (find_marker_coverage(name, *status) == MarkerCoverage::Ambiguous) {
       status_.record_entry(name, EntryState::Ambiguous, kAmbiguousMarkerReason);
     } else if (is_partial_copy(FileVersion::from_status(*status))) {
       status_.record_entry(name, EntryState::Undeclared, kPartialFileReason);
@@ -370,7 +378,29 @@ class WatchSession final : private TreeObserver {
     const Digest fingerprint = compute_fingerprint(name, status);
     if (sent_files_.has_fingerprint(fingerprint)) return has_observed_declaration(name);
     return declarations_.has_fingerprint(fingerprint) || has_observed_declaration(name) ||
-           declarations_.find_marker_coverage(name, status) == MarkerCoverage::Complete;
+           find_marker_coverage(name, status) == MarkerCoverage::Complete;
+  }
+
+  MarkerCoverage find_marker_coverage(const std::string& name, const struct stat& status) {
+    return declarations_.find_marker_coverage(name, status, make_earlier_marker_filter(name));
+  }
+
+  /// Call it before the entry is erased, and only once the events of its clock tick have been read.
+  void save_marker_order(const std::string& name) {
+    if (!settings_.accepts_markers() || get_event_number(name) == 0 || has_observed_declaration(name)) return;
+    if (const std::optional<struct stat> status = read_entry_status(settings_, name))
+      declarations_.save_marker_order(name, *status, make_earlier_marker_filter(name));
+  }
+
+  [[nodiscard]] Declarations::MarkerFilter make_earlier_marker_filter(const std::string& name) const {
+    return [this, number = get_event_number(name)](const std::string& marker_name) {
+      return get_event_number(marker_name) < number;
+    };
+  }
+
+  [[nodiscard]] std::uint64_t get_event_number(const std::string& name) const {
+    const auto entry = pending_.find(name);
+    return entry == pending_.end() ? 0 : entry->second.event_number;
   }
 
   [[nodiscard]] bool has_observed_declaration(const std::string& name) const {
@@ -384,13 +414,16 @@ class WatchSession final : private TreeObserver {
     const std::string& name = entry->first;
     const std::optional<struct stat> status = read_entry_status(settings_, name);
     const bool has_changed = restart_if_changed(entry, status, now);
-    if (status && S_ISDIR(status->st_mode) && !is_ignored(settings_, name)) {
+    if (status && S_ISDIR(status->st_mode) && !is_ignored_directory(settings_, name)) {
       if (std::error_code error; !has_changed && std::filesystem::is_empty(settings_.directory + '/' + name, error))
         status_.record_entry(name, EntryState::Ignored, "an empty directory is not sent");
       return erase_entry(entry);
     }
     if (has_changed) return;
-    if (!status || !needs_processing(name, status)) return erase_entry(entry);
+    if (!status || !needs_processing(name, status)) {
+      save_marker_order(name);
+      return erase_entry(entry);
+    }
     if (S_ISLNK(status->st_mode)) return reject_entry(entry, "symbolic links are not followed");
     if (!S_ISREG(status->st_mode)) return reject_entry(entry, "it is not a regular file");
     if (const std::optional<std::string> original = find_path_before_removal(name)) {
@@ -536,6 +569,7 @@ class WatchSession final : private TreeObserver {
   PendingEntries pending_;
   std::set<std::pair<TimePoint, std::string_view>> schedule_;  // The names are keys of pending_.
   std::size_t submission_count_ = 0;
+  std::uint64_t event_count_ = 0;
   TimePoint resume_time_;
   bool has_skipped_files_ = false;
   bool is_delayed_ = false;
@@ -550,10 +584,11 @@ class WatchSession final : private TreeObserver {
 
 Result<> run_watch_session(const WatchSettings& settings, const WatchEnvironment& environment, WatchStatus& status,
                            const std::stop_token& stop_token, const std::function<void()>& on_open) {
+  RETURN_IF_ERROR(settings.check_ignore_patterns());
   WatchSettings resolved = settings;
   ASSIGN_OR_RETURN(resolved.directory, resolve_trusted_links(settings.directory));
   ASSIGN_OR_RETURN(TreeMonitor monitor,
-                   TreeMonitor::open(resolved.directory, std::bind_front(is_ignored, std::cref(resolved))));
+                   TreeMonitor::open(resolved.directory, std::bind_front(is_ignored_directory, std::cref(resolved))));
   const std::string index_name = to_hex(compute_watch_digest(resolved));
   const std::string index_path = environment.index_directory + '/' + index_name;
   ASSIGN_OR_RETURN(SentFiles sent_files, SentFiles::open(index_path, environment.node_name));

@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "base/error.hpp"
 #include "transfer/format/transfer_types.hpp"
 
 namespace crossflow {
@@ -33,6 +34,16 @@ struct WatchSettings {
 
   [[nodiscard]] bool accepts_markers() const {
     return completion == CompletionMode::Observed || completion == CompletionMode::Marker;
+  }
+
+  /// A failure stops only the watch, because a satellite that does not start cannot be reached.
+  [[nodiscard]] Result<> check_ignore_patterns() const {
+    for (const std::string& pattern : ignore_patterns) {
+      if (pattern.find('/') == std::string::npos) continue;
+      return make_error(ErrorCode::InvalidArgument,
+                        "the ignore pattern {:?} has a slash, but is compared with one name at a time", pattern);
+    }
+    return {};
   }
 };
 

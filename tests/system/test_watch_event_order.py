@@ -1,0 +1,117 @@
+"""A marker or the rename of a directory finishes no file that follows it, however closely."""
+
+import os
+import subprocess
+
+import pytest
+
+from local_fleet import BINARY, wait_until
+from test_watch_declarations import list_sizes, overflow_event_queue, start_watch
+from test_watch_temporary_names import start_watch_with_mount
+from unix_users import needs_mounts
+from watching import (
+    add_watching_source,
+    list_transfers,
+    pause_process,
+    wait_for_watch,
+    write_and_rename,
+)
+
+unobserved_order = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="without events, equal timestamps do not show the order"
+)
+
+
+def write_within_one_tick(*paths):
+    """Writes the files in this order, until they have one change time. A marker stays empty."""
+    def write_files():
+        for path in paths:
+            path.unlink(missing_ok=True)  # Since Linux 6.13, a file gets a finer timestamp after a stat().
+        for path in paths:
+            descriptor = os.open(path, os.O_WRONLY | os.O_CREAT | os.O_TRUNC)
+            os.write(descriptor, b"" if path.name.endswith(".done") else bytes(3))
+            os.close(descriptor)
+        return len({path.stat().st_ctime_ns for path in paths}) == 1
+
+    wait_until(write_files)
+
+
+@needs_mounts
+@pytest.mark.parametrize("names, sizes", [
+    ([".done", "scene"], []), (["scene", ".done"], [3]), ([".done", "scene", ".done"], [3])])
+def test_events_order_a_marker_and_a_file_of_one_clock_tick(fleet, names, sizes):
+    source, directory = start_watch_with_mount(fleet, "")  # The timestamps of ramfs advance in ticks.
+    with pause_process(source.process):
+        write_within_one_tick(*(directory / name for name in names))
+    assert list_sizes(source, directory) == sizes
+    overflow_count = len(source.read_log_events("watch_events_dropped"))
+    with pause_process(source.process):
+        overflow_event_queue(directory)  # It causes a scan.
+    wait_until(lambda: len(source.read_log_events("watch_events_dropped")) > overflow_count)
+    assert list_sizes(source, directory) == sizes
+    (directory / ".done").write_bytes(b"")
+    assert list_sizes(source, directory) == [3]
+
+
+def test_order_of_a_marker_and_a_file_outlasts_a_stop(fleet):
+    source, directory = start_watch(fleet)
+    with pause_process(source.process):
+        write_within_one_tick(directory / ".done", directory / "scene")
+    source.stop()
+    source.start()
+    assert list_sizes(source, directory) == []
+
+
+@needs_mounts
+@unobserved_order
+def test_marker_does_not_cover_a_later_file_of_an_unwatched_directory(fleet):
+    source, directory = start_watch_with_mount(fleet, "")
+    with pause_process(source.process):
+        (directory / "pass").mkdir()
+        write_within_one_tick(directory / "pass/.done", directory / "pass/scene")
+    assert list_sizes(source, directory) == []
+
+
+@needs_mounts
+@pytest.mark.parametrize("previous_name, is_watched, is_same_tick", [
+    ("pass.tmp", True, True), ("prepared", True, True), ("pass.tmp", False, False),
+    pytest.param("pass.tmp", False, True, marks=unobserved_order)])
+def test_rename_of_a_directory_finishes_no_later_file(fleet, previous_name, is_watched, is_same_tick):
+    source, directory = start_watch_with_mount(fleet, "")
+    previous_path, path = directory / previous_name, directory / "pass"
+    later_path = path / "camera/log"
+    if is_watched:
+        (previous_path / "camera").mkdir(parents=True)
+        wait_for_watch(source, directory)
+    with pause_process(source.process):
+        (previous_path / "camera").mkdir(parents=True, exist_ok=True)
+        (previous_path / "camera/scene").write_bytes(bytes(5))
+        previous_path.rename(path)
+        later_path.write_bytes(bytes(3))
+        if is_same_tick:
+            # Another change in the parent directory leaves as little evidence as one clock tick.
+            (directory / "other.tmp").touch()
+        else:
+            wait_until(lambda: later_path.write_bytes(bytes(3)) and
+                       later_path.stat().st_ctime_ns > directory.stat().st_ctime_ns)
+    wait_until(lambda: list_transfers(source))  # The probe of list_sizes() changes the parent directory.
+    assert list_sizes(source, directory) == [5]
+
+
+def test_directory_with_the_name_of_a_marker_is_ignored(fleet):
+    source, directory = start_watch(fleet)
+    (directory / ".done").mkdir()
+    wait_for_watch(source, directory)
+    write_and_rename(directory / ".done/scene", bytes(3))
+    assert list_sizes(source, directory) == []
+
+
+def test_ignore_pattern_with_a_slash_stops_only_its_watch(fleet):
+    source, directory = add_watching_source(fleet, completion="rename", move=True, ignore=["scratch/"])
+    (directory / "scratch").mkdir()
+    (directory / "scratch/calibration").write_bytes(bytes(3))
+    source.start()
+    result = subprocess.run([BINARY, "node", "--check", "--config", source.configuration_path], capture_output=True)
+    assert result.returncode == 2 and b"watch.ignore" in result.stderr
+    wait_until(lambda: "has a slash" in str(source.get_report()["faults"]))
+    assert os.listdir(directory / "scratch") == ["calibration"]
