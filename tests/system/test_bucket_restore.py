@@ -43,12 +43,16 @@ def wait_for_next_second() -> None:
     wait_until(lambda: int(time.time()) > start_time)
 
 
+def copy_object(minio: MinioServer, key: str, new_key: str) -> None:
+    options = "--header", f"x-amz-copy-source: /{BUCKET}/{key}", "--header", "x-amz-metadata-directive: REPLACE"
+    assert "200 OK" in minio.send_request(f"{BUCKET}/{new_key}", "--request", "PUT", *options)
+
+
 def rewrite_keys(minio: MinioServer, prefix: str = "") -> None:
     """Gives the objects a new Last-Modified, as a restore does."""
     wait_for_next_second()
     for key in list_keys(minio, prefix):
-        options = "--header", f"x-amz-copy-source: /{BUCKET}/{key}", "--header", "x-amz-metadata-directive: REPLACE"
-        assert "200 OK" in minio.send_request(f"{BUCKET}/{key}", "--request", "PUT", *options)
+        copy_object(minio, key, key)
 
 
 def release_and_remove(fleet: LocalFleet, minio: MinioServer, *file_ids: str) -> None:
@@ -131,6 +135,26 @@ def test_adopted_bucket_gives_no_receipt_for_an_absent_file(fleet: LocalFleet, m
     wait_for_fault(ground, "store adopt")
     wait_until(lambda: ground.send_request("POST", "/v1/stores/adopt").status == 200)
     assert_unresolved(fleet, "scene")
+
+
+def test_running_node_waits_for_the_end_of_a_restore_but_not_of_a_repair(fleet: LocalFleet, minio: MinioServer) -> None:
+    release_and_remove(fleet, minio, "first")
+    ground = fleet.nodes["ground"]
+    ground.start()
+    copy_object(minio, ".crossflow/format", "format")
+    for index, is_restored in enumerate([False, True, False]):
+        send_file(fleet, f"scene-{index}", "--wait")
+        remove_keys(minio, "format")
+        wait_for_fault(ground, "format has disappeared")
+        if is_restored:
+            rewrite_keys(minio, "origin")
+        copy_object(minio, "format", ".crossflow/format")
+        wait_until(lambda: "format has disappeared" not in str(ground.get_faults()))
+        assert ("restart the node once the restore is complete" in str(ground.get_faults())) == is_restored
+        if is_restored:
+            ground.stop()
+            ground.start()
+    send_file(fleet, "last", "--wait")
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a tenant's removal leaves the same state")

@@ -201,17 +201,42 @@ auto GuardedStore::refresh_session() -> Result<SessionPointer> {
     if (known.contains(identity)) RETURN_IF_ERROR(session->check_heads(known.at(identity)));
     if (!is_new) return {};
     if (loss && loss->first == identity) RETURN_IF_ERROR(loss->second.check_repair(*session));
+    RETURN_IF_ERROR(check_restore_end(*session));
     return session->open_history();
   }();
 
   const std::optional<Error> error = result ? std::nullopt : std::optional(record_failure(session, result.error()));
   lock.lock();
+  if (is_new && result) refused_generation_.reset();
+  if (error && error->code == ErrorCode::Conflict && !refused_generation_) {
+    refused_generation_ = 0;
+    for (const auto& [identity, heads] : known)
+      refused_generation_ = std::max<std::uint64_t>(*refused_generation_, identity.generation);
+  }
   ++version_;
   if (is_new) fault_ = error;
   if (is_new && result) session_ = session;
   if (result || !session_) compared_urgent_count_ = urgent_count;
   if (error) return tl::make_unexpected(*error);
   return session;
+}
+
+Result<> GuardedStore::check_restore_end(StoreSession& session) {
+  if (session.has_free_reads()) return {};
+  std::unique_lock lock(mutex_);
+  const bool needs_same_copy = refused_generation_ && session.get_identity().generation <= *refused_generation_;
+  lock.unlock();
+  return session.get_store().access_records([&](StoreBackend& backend) -> Result<> {
+    const Result<std::string> copy_id = backend.read_copy_id();
+    if (!copy_id && !needs_same_copy) return {};  // A full store must open, although that call may write.
+    RETURN_IF_ERROR(copy_id);
+    if (needs_same_copy && !copy_id->empty() && *copy_id != copy_id_) {
+      return make_error(ErrorCode::Conflict,
+                        "it was restored while this node was running; restart the node once the restore is complete");
+    }
+    copy_id_ = *copy_id;
+    return {};
+  });
 }
 
 void GuardedStore::end_session() {
@@ -229,6 +254,7 @@ Error GuardedStore::record_failure(const SessionPointer& session, Error error) {
   if (session == session_) {
     end_session();
     fault_ = error;
+    refused_generation_ = session->get_identity().generation;
     ++version_;
   }
   return error;

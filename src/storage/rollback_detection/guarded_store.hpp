@@ -97,6 +97,9 @@ class GuardedStore final : public DeliveryStore {
   // These require open_mutex_.
   Result<SessionPointer> refresh_session();
   Result<SessionPointer> open_session(const KnownStores& known, WallTime now);
+  /// Fails with Conflict if a copy of a remote store has appeared since this process refused the location, unless an
+  /// operator has adopted it. A bucket cannot be renamed into place, so its restore may still be running.
+  Result<> check_restore_end(StoreSession& session);
   StoreIdentity draw_identity(WallTime now);
   DeliveryStoreSettings draw_settings();
 
@@ -110,6 +113,7 @@ class GuardedStore final : public DeliveryStore {
 
   std::mutex open_mutex_;  // Held during I/O, and before mutex_.
   Random random_;
+  std::string copy_id_;  ///< Of the last session of a remote store.
 
   std::mutex mutex_;  // Guards the members below.
   KnownStores known_;
@@ -118,6 +122,8 @@ class GuardedStore final : public DeliveryStore {
   std::uint64_t compared_urgent_count_ = 0;
   SessionPointer session_;
   std::optional<Error> fault_;
+  /// The highest known generation at the first refusal since the last session.
+  std::optional<std::uint64_t> refused_generation_;
   /// Checked again before a store with this identity is used.
   std::optional<std::pair<StoreIdentity, StoreSession::Loss>> loss_;
 };
