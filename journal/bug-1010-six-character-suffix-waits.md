@@ -11,5 +11,5 @@
 **Test.** `test_rename_finishes_a_file_that_was_written_before_the_start`.
 
 **Open.** Other suffixes wait for an operator, with an alert: always after a hidden name or from an ignored directory, and
-otherwise in the four cases above. Two tests are expected to fail. After a restart, such a `NAME.XXXXXX` and its rename equal those
+otherwise in the four cases above. Three tests are expected to fail. After a restart, such a `NAME.XXXXXX` and its rename equal those
 of `rsync --partial --temp-dir` with the destination as that directory, so exempting every name without a leading dot would release partial files.

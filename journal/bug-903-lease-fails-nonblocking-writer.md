@@ -8,5 +8,6 @@
 lease, but also reflinks, so a file that fits only as a reflink would wait for ever.
 
 **Cost.** None. During an attempt the lease still fails such an open, as the manual says; `send` fails then too.
+`test_send_lets_another_program_truncate_its_file_during_the_read` is expected to fail.
 
 **Test.** `test_waiting_send_lets_another_program_truncate_its_file`.

@@ -3,7 +3,9 @@
 import subprocess
 from pathlib import Path
 
+import pytest
 from local_fleet import BINARY, TENANT, TIMEOUT_S, wait_until
+from test_send_integrity import FILE_BYTES, send_with_overwrite
 from watching import pause_process
 
 
@@ -43,3 +45,13 @@ def test_waiting_send_lets_another_program_truncate_its_file(fleet):
             assert sender.wait(TIMEOUT_S) == 6
         finally:
             sender.kill()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a lease fails an open with O_NONBLOCK")
+def test_send_lets_another_program_truncate_its_file_during_the_read(fleet):
+    source, path = fleet.add_node("source", "satellite"), fleet.directory / "scene"
+    source.start()
+    path.write_bytes(bytes(FILE_BYTES))
+    results = []
+    send_with_overwrite(source, [], path, lambda: results.append(subprocess.run(["truncate", "--size=0", path])))
+    assert results[0].returncode == 0

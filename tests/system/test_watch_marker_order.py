@@ -24,8 +24,9 @@ def wait_for_receipts(source, name):
 
 
 @pytest.mark.parametrize("marker_name", ["pass/scene.done", "pass.done", "pass/.done", ".done"])
-def test_marker_with_contents_is_released_after_its_file(fleet, marker_name):
-    source, directory = start_watch(fleet, "marker", move=True)
+@pytest.mark.parametrize("removes_files", [True, False])
+def test_marker_with_contents_is_released_after_its_file(fleet, marker_name, removes_files):
+    source, directory = start_watch(fleet, "marker", move=removes_files)
     for index in range(2):  # The producer reuses both names without a contact.
         (directory / "pass").mkdir(exist_ok=True)
         (directory / "pass/scene").write_bytes(bytes([index] * 10))

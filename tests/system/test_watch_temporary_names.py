@@ -53,13 +53,14 @@ def test_rename_from_a_hidden_name_finishes_the_file(fleet, suffix):
     assert list_sizes(source, directory) == [3]
 
 
-def test_renames_from_an_ignored_directory_finish_its_files(fleet):
+@pytest.mark.parametrize("suffix", ["upload", pytest.param("Ab3xYz", marks=ambiguous_temporary_name)])
+def test_renames_from_an_ignored_directory_finish_its_files(fleet, suffix):
     source, directory = start_watch(fleet, move=True)
     (directory / ".staging/inner").mkdir(parents=True)
     wait_for_watch(source, directory)
-    for size, name in enumerate(["scene.tif.upload", "inner/band", "remaining"], 1):
+    for size, name in enumerate([f"scene.tif.{suffix}", "inner/band", "remaining"], 1):
         (directory / ".staging" / name).write_bytes(bytes(size))
-    (directory / ".staging/scene.tif.upload").rename(directory / "scene.tif")
+    (directory / f".staging/scene.tif.{suffix}").rename(directory / "scene.tif")
     (directory / ".staging/inner").rename(directory / "inner")
     assert list_sizes(source, directory) == [1, 2]
     (directory / ".staging").rename(directory / "product")
