@@ -52,7 +52,7 @@ Result<SubmitRequest> make_common_request(const std::string& tenant, const SendO
     RETURN_IF_ERROR(validate_file_id(*original));
     if (options.file_id == original)
       return make_error(ErrorCode::InvalidArgument, "--file-id equals --replaces, but a file ID is released only once");
-    request.metadata["crossflow.replaces"] = *original;
+    request.metadata[kReplacedIdKey] = *original;
   }
   return request;
 }

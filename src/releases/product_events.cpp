@@ -11,8 +11,6 @@
 namespace crossflow {
 namespace {
 
-constexpr const char* kReplacedIdKey = "crossflow.replaces";
-
 /// Has a permanent, empty record for each complete product whose other records have expired.
 std::string get_expired_product_directory(const std::string& tenant) { return "delivery-products/" + tenant; }
 

@@ -2,7 +2,8 @@
 
 import pytest
 import test_tenant_delivery
-from local_fleet import TENANT
+from fleet_operator import configure_commanded_fleet, start_commanded_fleet
+from local_fleet import TENANT, run_crossflow, wait_until
 
 site = test_tenant_delivery.site
 
@@ -36,3 +37,26 @@ def test_replacement_of_a_replacement_has_a_new_id(site):
         [first], [repeated] = site.source.send_files(*arguments), site.source.send_files(*arguments)
         assert first["file_id"] == repeated["file_id"] and first["file_id"] not in file_ids
         file_ids.append(first["file_id"])
+
+
+def test_resent_copy_of_a_changed_member_completes_no_product(fleet):
+    def send_member(node, file_id, contents, exit_code=0):
+        metadata = "--metadata", "crossflow.product=order", "--metadata", "crossflow.product_file_count=2"
+        node.send_files("--wait", "--file-id", file_id, *metadata, "-", input=contents, exit_code=exit_code)
+
+    def deliver_files():
+        return run_crossflow("releases", "deliver", "--store", fleet.store_directory, "--tenant", TENANT,
+                             "--to", fleet.directory / "inbox").stdout
+
+    configure_commanded_fleet(fleet)
+    source = fleet.nodes["source"]
+    del source.settings["transmit_start"]
+    operator = start_commanded_fleet(fleet)
+    (fleet.directory / "inbox").mkdir()
+    send_member(fleet.nodes["relay-0"], "blue", "first")
+    send_member(source, "blue", "second", exit_code=6)
+    operator.run_command("resend", f"{TENANT}/blue", "--node", "source", "--file-id", "copy")
+    wait_until(lambda: source.send_request("GET", f"/v1/transfers/{TENANT}/copy").json["state"] == "acknowledged")
+    assert "completed" not in deliver_files()
+    send_member(source, "red", "third")
+    assert "completed" in deliver_files()

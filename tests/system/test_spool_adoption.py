@@ -1,8 +1,10 @@
 """The lifetime of the request that `spool adopt` leaves for a stopped node."""
 
+import subprocess
+
 import pytest
 
-from local_fleet import TENANT, run_crossflow, wait_until
+from local_fleet import BINARY, TENANT, run_crossflow, wait_until
 from unix_users import needs_other_users, use_service_account
 
 
@@ -57,5 +59,14 @@ def test_adoption_request_of_this_boot_follows_a_start_of_an_earlier_boot(fleet)
     unmount_volume(fleet, source)
     simulate_reboot(fleet.directory / ".source.toml.binding.start")
     run_crossflow("spool", "adopt", "--config", source.configuration_path)
+    source.start()
+    assert submit_file(source) == 201
+
+
+def test_full_volume_can_be_adopted(fleet):
+    source = fleet.add_chain()
+    unmount_volume(fleet, source)
+    subprocess.run(["strace", "--output=/dev/null", "--inject=pwrite64,pwritev,pwritev2:error=ENOSPC",
+                    BINARY, "spool", "adopt", "--config", source.configuration_path], check=True)
     source.start()
     assert submit_file(source) == 201

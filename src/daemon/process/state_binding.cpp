@@ -19,8 +19,6 @@ namespace {
 constexpr const char* kLegacyIdFileName = "/state.id";
 /// The last line of a record that names a spool. Without it, the record can name only the contents of that file.
 constexpr std::string_view kSpoolRecordMarker = "spool";
-/// Of the file beside the record that holds the time at which the node last locked a state directory.
-constexpr const char* kStartTimeSuffix = ".start";
 
 std::string get_adoption_request_path(const std::string& state_directory) {
   return get_spool_directory(state_directory) + "/adoption-request";
@@ -64,7 +62,8 @@ Result<> request_spool_adoption(const std::string& state_directory) {
                  (geteuid() == 0 && lchown(directory.c_str(), owner.st_uid, owner.st_gid) != 0)))
     return make_errno_error(ErrorCode::Io, "cannot set the owner and mode of {}", directory);
   const std::string path = get_adoption_request_path(state_directory);
-  RETURN_IF_ERROR(write_current_boot_time(path));
+  // The adoption of a full volume must need no block.
+  if (!write_current_boot_time(path)) return replace_file(get_posix_file_system(), path, {});
   // A volume without modes, such as FAT, refuses this, and the node can read the request anyway.
   std::ignore = fchmodat(AT_FDCWD, path.c_str(), S_IRUSR | S_IWUSR | S_IRGRP | S_IROTH, AT_SYMLINK_NOFOLLOW);
   return {};

@@ -10,6 +10,9 @@
 
 namespace crossflow {
 
+/// Of the file beside the binding that holds the time at which the node last locked a state directory.
+inline constexpr const char* kStartTimeSuffix = ".start";
+
 /// Returns a hidden file in $CROSSFLOW_BINDING_DIRECTORY, or else beside the configuration.
 std::string get_state_binding_path(const std::filesystem::path& configuration_path);
 /// Makes the node accept the volume that is now at the spool's path, and forget any earlier one. The request is stored

@@ -26,6 +26,7 @@ std::vector<std::string> list_node_paths(const NodeConfiguration& configuration)
           get_spool_directory(configuration.state_directory),
           std::filesystem::absolute(configuration.path),
           get_state_binding_path(configuration.path),
+          get_state_binding_path(configuration.path) + kStartTimeSuffix,
           keys.ca_certificate,
           keys.certificate,
           keys.private_key};

@@ -203,6 +203,8 @@ Result<SubmitResponse> TransferService::resend_transfer(const TransferKey& key, 
     request.metadata.erase(kProductIdKey);
     request.metadata.erase(kProductFileCountKey);
   }
+  // The ground may have released the source's ID as a member too.
+  if (request.metadata.contains(kProductIdKey)) request.metadata.emplace(kReplacedIdKey, key.file_id);
   SpooledContentReader contents(node_.get_spool(), record, tasks_);
   return submit_file(request, contents).map_error([](Error error) {
     if (error.code == ErrorCode::Corrupt) error.message += "; 'crossflow fleet export' sends the readable bytes";
