@@ -1,6 +1,7 @@
 """The lifetime of the request that `spool adopt` leaves for a stopped node."""
 
 import subprocess
+from pathlib import Path
 
 import pytest
 
@@ -29,7 +30,9 @@ def unmount_volume(fleet, source):
     return directory, volume
 
 
-@pytest.mark.parametrize("history", ["one_boot", "reboots", pytest.param("service_account", marks=needs_other_users)])
+@pytest.mark.parametrize("history", [
+    "one_boot", "reboots", "write_error", pytest.param("service_account", marks=needs_other_users),
+])
 def test_adoption_request_expires_once_the_volume_has_returned(fleet, history):
     source = fleet.add_chain()
     directory, volume = unmount_volume(fleet, source)
@@ -39,13 +42,21 @@ def test_adoption_request_expires_once_the_volume_has_returned(fleet, history):
     run_crossflow("spool", "adopt", "--config", source.configuration_path)
     directory.rename(mount_point)
     volume.rename(directory)
+    start_path = fleet.directory / ".source.toml.binding.start"
+    old_time, temporary_path = start_path.read_text(), Path(f"{start_path}.tmp")
+    if history == "write_error":
+        temporary_path.mkdir()
     source.start()
     assert submit_file(source) == 201
+    if history == "write_error":
+        wait_until(lambda: source.read_log_events("state_binding_failed"), timeout_s=30)
+        temporary_path.rmdir()
+        wait_until(lambda: start_path.read_text() != old_time)
     source.stop()
     directory.rename(volume)
     mount_point.rename(directory)
     if history == "reboots":
-        simulate_reboot(directory / "spool/adoption-request", fleet.directory / ".source.toml.binding.start")
+        simulate_reboot(directory / "spool/adoption-request", start_path)
     source.start()
     assert submit_file(source) == 503
     run_crossflow("spool", "adopt", "--config", source.configuration_path)

@@ -69,6 +69,10 @@ void StateDirectory::refresh_binding() {
   if (const auto identity = find_file_identity(get_spool_lock_path(get_spool_directory(path_))))
     spool_lock_identity_ = identity;
   binding_status_ = binding_->bind_directory();
+  if (binding_status_ && !has_expired_requests_) {
+    binding_status_ = binding_->expire_covered_requests();
+    has_expired_requests_ = binding_status_.has_value();
+  }
   if (binding_status_ || binding_status_.error().code == ErrorCode::Conflict) return;
   const Error error = std::exchange(binding_status_, {}).error();
   if (std::exchange(has_logged_binding_failure_, true)) return;
@@ -110,8 +114,7 @@ Result<> StateDirectory::acquire_lock() {
   locked_identity_ = find_file_identity(path_);
   std::ignore = lock_->write_bytes(0, as_byte_view(kStateLockSignature));  // A full volume must not stop the node.
   handle_adoption_request();
-  // refresh_binding() reports a binding directory that cannot be written.
-  if (binding_) std::ignore = binding_->expire_covered_requests();
+  has_expired_requests_ = false;
   if (is_new) {
     log_event(LogLevel::Warning, "state_directory_created",
               {{"directory", path_}, {"fix", "if this node has run before, mount its volume before files are sent"}});

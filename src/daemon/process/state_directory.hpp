@@ -44,6 +44,7 @@ class StateDirectory {
   Result<> status_;
   Result<> binding_status_;
   bool is_accessible_ = false;
+  bool has_expired_requests_ = false;  // Since the lock was acquired.
   bool has_logged_binding_failure_ = false;
 };
 
