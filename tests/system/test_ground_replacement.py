@@ -55,7 +55,10 @@ def assert_valid_receipts(fleet: LocalFleet) -> None:
     run_crossflow("releases", "verify", "--store", fleet.store_directory, "--ca", fleet.directory / "keys/ca.crt")
 
 
-def test_ground_node_that_is_revoked_while_it_has_no_link_signs_nothing(fleet: LocalFleet) -> None:
+@pytest.mark.parametrize("does_station_refuse", [False, True])
+def test_ground_node_that_is_revoked_while_it_has_no_link_signs_nothing(
+    fleet: LocalFleet, does_station_refuse: bool
+) -> None:
     fleet.add_chain()
     ground, station = fleet.nodes["ground"], fleet.nodes["station"]
     other_ground = add_unconnected_ground(fleet)
@@ -67,6 +70,13 @@ def test_ground_node_that_is_revoked_while_it_has_no_link_signs_nothing(fleet: L
     station.stop(signal.SIGKILL)
     wait_until(lambda: not any(port["peer"] for port in ground.get_report()["ports"]))
     revoke_ground(fleet, other_ground)
+    if does_station_refuse:
+        assert ground.process
+        ground.process.send_signal(signal.SIGSTOP)
+        station.start()
+        revoke_ground(fleet, station)
+        ground.process.send_signal(signal.SIGCONT)
+        wait_until(lambda: "revoked" in station.run_client("status").stdout)
     unavailable_path.rename(fleet.store_directory)
     wait_until(lambda: "store" not in ground.get_faults())
     deadline = time.monotonic() + 4  # Exceeds the longest interval between two writes of a segment.
