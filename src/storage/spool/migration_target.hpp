@@ -10,6 +10,8 @@ class MigrationTarget {
   virtual ~MigrationTarget() = default;
 
   [[nodiscard]] virtual std::optional<SpoolRecord> find_imported_record(const FileKey& key) const = 0;
+  /// Returns whether the manifest of `record` is readable, and equals `manifest`.
+  virtual bool has_manifest(const SpoolRecord& record, const Bytes& manifest) = 0;
   /// Durably adds small files, or one file with a content file.
   virtual Result<> import_open_files(std::span<NewSpoolFile> files) = 0;
   /// For a file whose import has failed with NoSpace: lets the spool send it, but stores nothing, so the caller must

@@ -442,6 +442,10 @@ class DiskSpool final : public Spool, private UploadTarget, private MigrationTar
     return table_.find_record(key);
   }
 
+  bool has_manifest(const SpoolRecord& record, const Bytes& manifest) override {
+    return read_manifest(record.handle) == manifest;
+  }
+
   Result<> import_open_files(std::span<NewSpoolFile> files) override {
     RETURN_IF_ERROR(store_files(files));
     std::vector<StoredRecord> records;

@@ -14,6 +14,12 @@ bool can_finish_by_itself(const SpoolStatus& status) {
   return status.state == SpoolState::Cancelling || (status.state == SpoolState::Active && !status.is_paused);
 }
 
+/// Returns whether the database may have the bytes for whose lack `imported` has failed. It has no content file.
+bool may_restore_failed_import(const NewSpoolFile& file, const SpoolRecord& imported, MigrationTarget& target) {
+  if (imported.status.state != SpoolState::Failed || file.record.status.state == SpoolState::Failed) return false;
+  return file.record.handle.content_file == 0 || !target.has_manifest(imported, file.manifest);
+}
+
 /// Fails with Corrupt if the database has something that was not imported.
 Result<> import_database(FileSystem& file_system, const std::string& path, MigrationTarget& target) {
   std::vector<NewSpoolFile> batch;
@@ -39,8 +45,7 @@ Result<> import_database(FileSystem& file_system, const std::string& path, Migra
       final_records.push_back(std::move(file.record));
     } else if (const std::optional<SpoolRecord> known = target.find_imported_record(key)) {
       // Otherwise an interrupted migration has imported it.
-      if (known->manifest_hash != file.record.manifest_hash ||
-          (known->status.state == SpoolState::Failed && file.record.status.state != SpoolState::Failed))
+      if (known->manifest_hash != file.record.manifest_hash || may_restore_failed_import(file, *known, target))
         conflict = make_error(ErrorCode::Corrupt, "{} and the spool differ on {}/{}", path, key.tenant, key.file_id);
     } else if (file.record.handle.content_file != 0) {
       RETURN_IF_ERROR(flush_batch());

@@ -125,6 +125,38 @@ TEST_F(SpoolMigrationTest, ServesAFileOnAFullVolume) {
   EXPECT_FALSE(require_value(process->has_path(kDatabasePath)));
 }
 
+TEST_F(SpoolMigrationTest, FileWhoseReceiptWasNotIndexedIsNoDamageOfTheDatabase) {
+  const FileKey key{"acme", "2"};
+  start_on_full_volume();
+  require_value(set_spool_state(*spool, key, SpoolState::Acknowledged));
+  start_on_full_volume();
+  // The sender finds no content, and the ground's answer has not arrived yet.
+  ASSERT_EQ(require_value(spool->find_record(key)).value().status.state, SpoolState::Active);
+  require_value(set_spool_state(*spool, key, SpoolState::Failed));
+  disk.set_faults({});
+  require_value(spool->recover_state());
+  require_value(set_spool_state(*spool, key, SpoolState::Acknowledged));
+  require_value(restart_process());
+  EXPECT_THAT(spool->list_faults(), testing::IsEmpty());
+}
+
+TEST_F(SpoolMigrationTest, KeepsTheDatabaseIfItHasWhatAFailedImportLacks) {
+  for (const int index : {1, 2}) {
+    SpoolFixture machine = clone_fixture();
+    machine.process = machine.disk.mount_file_system();
+    machine.process->set_operation_hook([](std::string_view, const std::string& path) -> Result<> {
+      return path == get_content_path(4) + ".pack" ? make_error(ErrorCode::NoSpace, "injected") : Result<>();
+    });
+    machine.spool = Spool::create(*machine.process, machine.settings);
+    ASSERT_FALSE(machine.spool->recover_state());
+    const SpoolRecord record = require_value(machine.spool->find_record({"acme", std::to_string(index)})).value();
+    require_value(set_spool_state(*machine.spool, record.key, SpoolState::Failed));
+    if (index == 2) require_value(machine.process->remove_path(get_content_path(index) + ".pack"));
+    require_value(machine.restart_process());
+    EXPECT_THAT(machine.spool->list_faults(), testing::Contains(HasSubstr("spool.db"))) << index;
+  }
+}
+
 TEST_F(SpoolMigrationTest, FileThatWasServedOnAFullVolumeKeepsItsHandleAndSurvivesAFaultAtEveryOperation) {
   start_on_full_volume();
   const SimulatedDisk backup = disk.take_snapshot();
