@@ -1,5 +1,6 @@
 #include "api/mount_table.hpp"
 
+#include <algorithm>
 #include <charconv>
 #include <sstream>
 
@@ -35,6 +36,10 @@ MountTable::MountTable(std::istream& input) {
     if (std::istringstream(line) >> id >> id >> device >> root >> mount_point)
       mounts_.push_back({device, decode_escapes(root), decode_escapes(mount_point)});
   }
+}
+
+bool MountTable::has_mount_point(const fs::path& canonical_path) const {
+  return std::ranges::find(mounts_, canonical_path, &Mount::mount_point) != mounts_.end();
 }
 
 std::vector<fs::path> MountTable::list_aliases(const fs::path& path) const {

@@ -13,6 +13,7 @@ class MountTable {
   /// Reads the format of /proc/self/mountinfo.
   explicit MountTable(std::istream& input);
 
+  [[nodiscard]] bool has_mount_point(const std::filesystem::path& canonical_path) const;
   /// Returns the paths that may lead to the same file as the canonical `path`, including itself.
   [[nodiscard]] std::vector<std::filesystem::path> list_aliases(const std::filesystem::path& path) const;
 

@@ -4,6 +4,7 @@ import os
 import shutil
 import signal
 import subprocess
+from contextlib import suppress
 
 import pytest
 
@@ -196,6 +197,29 @@ def test_empty_mount_point_of_the_state_directory_accepts_no_file_until_it_is_ad
     assert source.get_faults() == {}
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The node loads returned state by restarting itself.")
+def test_returning_state_directory_interrupts_no_other_component(fleet):
+    source = fleet.add_chain()
+    source.socket_path = fleet.directory / "api.sock"
+    source.settings["api"] = {"socket": source.socket_path}
+    source.start()
+    source.stop()
+    (fleet.directory / "source").rename(fleet.directory / "volume")
+    (fleet.directory / "source").mkdir()
+    source.start()
+    with source.connect() as connection:
+        # An unfinished request keeps the connection from becoming idle.
+        connection.sendall(b"GET /v1/node HTTP/1.1\r\n")
+        (fleet.directory / "source").rename(fleet.directory / "mount-point")
+        (fleet.directory / "volume").rename(fleet.directory / "source")
+        source.send_files("--retry", source.configuration_path)
+        response = b""
+        with suppress(ConnectionError):
+            connection.sendall(b"Host: node\r\n\r\n")
+            response = connection.recv(12)
+    assert response == b"HTTP/1.1 200"
+
+
 @needs_mounts
 def test_node_learns_its_mount_point_and_accepts_no_file_on_another_volume(fleet):
     source = fleet.add_chain()
@@ -223,7 +247,11 @@ def test_node_learns_its_mount_point_and_accepts_no_file_on_another_volume(fleet
 
 @needs_mounts
 @pytest.mark.parametrize("first_source, second_source", [("right", "wrong"), ("right", None), (None, "wrong")])
-def test_node_accepts_no_file_under_another_bind_mount_of_the_same_device(fleet, first_source, second_source):
+@pytest.mark.parametrize("has_statx", [True, False])
+def test_node_accepts_no_file_under_another_bind_mount_of_the_same_device(
+    fleet, first_source, second_source, has_statx
+):
+    """Without the system call, the C library's `statx` reports no mount's root, as on Linux before 5.8."""
     source = fleet.add_chain()
     for name in "right", "wrong", "mount":
         (fleet.directory / name).mkdir()
@@ -233,6 +261,9 @@ def test_node_accepts_no_file_under_another_bind_mount_of_the_same_device(fleet,
     for name, expected_status in (first_source, 201), (second_source, 503), (first_source, 201):
         paths = [str(fleet.directory / str(name)), str(fleet.directory / "mount")]
         source.command_prefix = ["unshare", "--mount", "sh", "-ec", script, *paths] if name else []
+        if not has_statx:
+            source.command_prefix += ["strace", "-D", "-f", "-qq", "-o", "/dev/null", "-e", "trace=statx",
+                                      "-e", "inject=statx:error=ENOSYS"]
         source.start()
         assert source.send_request("POST", f"/v1/transfers?tenant={TENANT}", b"new").status == expected_status
         source.stop()

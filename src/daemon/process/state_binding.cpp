@@ -5,6 +5,7 @@
 
 #include <fstream>
 
+#include "api/mount_table.hpp"
 #include "api/protected_files.hpp"
 #include "daemon/process/boot_time.hpp"
 #include "daemon/process/state_directory.hpp"
@@ -31,11 +32,15 @@ Result<> remove_durably(const std::string& path) {
   return file_system.sync_directory(get_parent_path(path));
 }
 
-/// Also recognizes a bind mount, which has no device of its own. That needs Linux 5.8.
+/// Also recognizes a bind mount, which has no device of its own.
 bool is_mount_point(const std::string& path) {
-  struct statx status{};
-  return has_mounted_volume(path) ||
-         (statx(AT_FDCWD, path.c_str(), 0, 0, &status) == 0 && (status.stx_attributes & STATX_ATTR_MOUNT_ROOT) != 0);
+  if (has_mounted_volume(path)) return true;
+  if (struct statx status{};
+      statx(AT_FDCWD, path.c_str(), 0, 0, &status) == 0 && (status.stx_attributes_mask & STATX_ATTR_MOUNT_ROOT) != 0)
+    return (status.stx_attributes & STATX_ATTR_MOUNT_ROOT) != 0;
+  // Linux before 5.8 lacks that attribute.
+  std::ifstream mount_information("/proc/self/mountinfo");
+  return MountTable(mount_information).has_mount_point(resolve_links(path));
 }
 
 std::string find_mount_point(const std::string& directory) {
