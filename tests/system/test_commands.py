@@ -316,7 +316,8 @@ def test_damaged_copy_is_exported_and_replaced_without_a_shell(
     wait_until(lambda: get_order(source).get("state") == "failed")
 
     assert "fleet export" in operator.run_command("resend", ORDER, "--node", "source", exit_code=1).stderr
-    operator.run_command("export", ORDER, "--node", "source", "--file-id", "copy")
+    output = operator.run_command("export", ORDER, "--node", "source", "--file-id", "copy").stdout
+    assert ("the last 265433 are missing" in output) == ("zeros" in output) == (len(damaged) < 1_500_000)
     exported_path = fleet.store_directory / TENANT / "copy/order.partial"
     wait_until(exported_path.exists)
     assert exported_path.read_bytes() == damaged

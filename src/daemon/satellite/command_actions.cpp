@@ -97,8 +97,10 @@ Result<std::string> recover_spool(const CommandResources& resources, const Comma
     ASSIGN_OR_RETURN(const SubmitResponse copy, transfers.resend_transfer({request.tenant(), request.name()}, file_id));
     return describe_response(copy) + describe_copy_product(copy.status.product.id);
   }
-  if (request.step() == "export")
-    return transfers.export_transfer({request.tenant(), request.name()}, file_id).map(describe_response);
+  if (request.step() == "export") {
+    ASSIGN_OR_RETURN(const ExportResponse copy, transfers.export_transfer({request.tenant(), request.name()}, file_id));
+    return describe_transfer(copy.status) + (copy.losses.empty() ? "" : "; " + copy.losses);
+  }
   if (request.step() == "list-watched") return list_watched_entries(resources);
   if (request.step() == "send-watched") return send_watched_files(resources, attempt);
   if (request.step() == "send-unidentified")

@@ -212,13 +212,14 @@ Result<SubmitResponse> TransferService::resend_transfer(const TransferKey& key, 
   });
 }
 
-Result<SubmitResponse> TransferService::export_transfer(const TransferKey& key, const std::string& new_file_id) {
+Result<ExportResponse> TransferService::export_transfer(const TransferKey& key, const std::string& new_file_id) {
   ASSIGN_OR_RETURN(const SpoolRecord record, find_copied_record(key, new_file_id));
   // Neither the name nor the metadata lets a tenant take these bytes for the original, or count them in a product.
   SubmitRequest request{key.tenant, new_file_id, key.file_id + ".partial", get_priority(record)};
   request.metadata = {{"crossflow.unverified_copy_of", key.file_id}};
   ExportedContentReader contents(node_.get_spool(), record, [this] { return check_running(tasks_); });
-  return submit_file(request, contents);
+  ASSIGN_OR_RETURN(SubmitResponse response, submit_file(request, contents));
+  return ExportResponse{std::move(response.status), contents.describe_losses()};
 }
 
 Result<> TransferService::match_failed_transfer(SubmitRequest& request) {

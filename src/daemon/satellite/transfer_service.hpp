@@ -10,6 +10,11 @@ namespace crossflow {
 class SatelliteNode;
 class UploadJournal;
 
+struct ExportResponse {
+  TransferStatus status;
+  std::string losses;  ///< Empty if every byte was readable.
+};
+
 /// Construct it on the node's thread. Its members are thread-safe, and those that return a Result block.
 class TransferService {
  public:
@@ -32,7 +37,7 @@ class TransferService {
   /// Fails with Corrupt unless the copy has its SHA-256. The transfer itself stays until it is cancelled.
   Result<SubmitResponse> resend_transfer(const TransferKey& key, const std::string& new_file_id);
   /// As resend_transfer(), but sends the readable bytes as FILE_ID.partial, whatever their hash.
-  Result<SubmitResponse> export_transfer(const TransferKey& key, const std::string& new_file_id);
+  Result<ExportResponse> export_transfer(const TransferKey& key, const std::string& new_file_id);
   /// If `request` has the ID of a failed transfer, gives it that name and metadata, so that it can replace the copy.
   Result<> match_failed_transfer(SubmitRequest& request);
   /// These apply to the content `name` that no record describes, as the spool's fault lists it.

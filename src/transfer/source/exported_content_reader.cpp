@@ -15,7 +15,14 @@ ExportedContentReader::ExportedContentReader(Spool& spool, const SpoolRecord& re
 Result<std::size_t> ExportedContentReader::read_bytes(MutableByteView buffer) {
   ASSIGN_OR_RETURN(const std::size_t byte_count, reader_.read_bytes(buffer));
   if (byte_count == 0) RETURN_IF_ERROR(check_not_deleted());
+  exported_bytes_ += byte_count;
   return byte_count;
+}
+
+std::string ExportedContentReader::describe_losses() const {
+  if (reader_.get_unreadable_bytes() == 0 && exported_bytes_ == record_.size) return {};
+  return fmt::format("of {} bytes, {} are unreadable and were replaced by zeros, and the last {} are missing",
+                     record_.size, reader_.get_unreadable_bytes(), record_.size - exported_bytes_);
 }
 
 /// Deleted content reads as absent or as zeros, which must not pass for damage.

@@ -13,6 +13,8 @@ class ExportedContentReader final : public ContentReader {
   ExportedContentReader(Spool& spool, const SpoolRecord& record, std::function<Result<>()> check_continuation);
 
   Result<std::size_t> read_bytes(MutableByteView buffer) override;
+  /// Call it at the end. States how many bytes are zeros or absent, if any.
+  [[nodiscard]] std::string describe_losses() const;
 
  private:
   Result<> check_not_deleted();
@@ -20,6 +22,7 @@ class ExportedContentReader final : public ContentReader {
   Spool& spool_;
   const SpoolRecord& record_;
   DamagedFileReader reader_;
+  std::uint64_t exported_bytes_ = 0;
 };
 
 }  // namespace crossflow

@@ -54,6 +54,24 @@ TEST_F(DamagedFileReaderTest, FailsIfNoByteIsReadable) {
   EXPECT_THAT(describe_result(read_damaged_file(0, 0, 0)), HasSubstr("truncated"));
 }
 
+TEST(ExportedContentReaderTest, CountsTheBytesThatItReplacesByZeros) {
+  SpoolFixture machine;
+  require_value(machine.restart_process());
+  const SpoolRecord record =
+      require_value(spool_file(*machine.spool, {"acme", "scene"}, generate_content(1, 100'000))).record;
+  ExportedContentReader reader(*machine.spool, record, [] { return Result<>(); });
+  machine.process->set_operation_hook([&](std::string_view operation, const std::string& path) -> Result<> {
+    if (operation != "read" || !path.ends_with(format_spool_name(record.handle.content_file))) return {};
+    return make_error(ErrorCode::Io, "injected");
+  });
+  Bytes buffer(4096);
+  require_value(reader.read_bytes(buffer));
+  machine.process->set_operation_hook({});
+  require_value(read_to_end(reader));
+  EXPECT_EQ(reader.describe_losses(),
+            "of 100000 bytes, 4096 are unreadable and were replaced by zeros, and the last 0 are missing");
+}
+
 TEST(ExportedContentReaderTest, FailsIfTheCopyIsDiscardedDuringTheExport) {
   for (const std::size_t size : {10'000, 100'000}) {
     SpoolFixture machine;
