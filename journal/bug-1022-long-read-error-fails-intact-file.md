@@ -4,7 +4,9 @@
 
 **Cause.** 16 immediate failures on a working volume counted as a bad block, for good. They take milliseconds.
 
-**Fix.** The errors must last 10 s, so a bad block fails its transfer 10 s later.
+**Fix.** The errors must last 10 s.
+
+**Cost.** A bad block fails its transfer 10 s later.
 
 **Still open.** Longer errors fail an intact transfer. Nothing is lost, but an operator must resend it. No duration can tell a bad block
 from an error that will end, because both histories are equal until then.

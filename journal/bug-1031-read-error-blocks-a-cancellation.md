@@ -6,4 +6,6 @@
 
 **Fix.** Only an active transfer waits for its read.
 
+**Cost.** None. A cancellation deletes the copy in any case.
+
 **Test.** `ReadErrorConflictTest.CancellationEndsAlthoughTheCopyCannotBeOpened`.

@@ -7,4 +7,6 @@ record's range in the pack, and released it only if the entry was still there. A
 
 **Fix.** A start releases the range of every record that another one with the same manifest has replaced.
 
+**Cost.** None.
+
 **Test.** `CopyReplacementTest.ReplacedEntryKeepsNoPackAfterARestart`.

@@ -15,7 +15,11 @@ int main(int argument_count, char** arguments) {
   const RoleFactory open_observed_ground_service = [&](const RoleEnvironment& environment) {
     return emulation->open_observer().and_then(std::bind_front(open_ground_service, std::cref(environment)));
   };
-  const DaemonComponents components{.role_factories = {{Role::Satellite, open_satellite_service},
+  const RoleFactory open_logged_satellite_service = [&](const RoleEnvironment& environment) {
+    return emulation->open_intake_observer(environment.configuration.node.spool_bytes)
+        .and_then(std::bind_front(open_observed_satellite_service, std::cref(environment)));
+  };
+  const DaemonComponents components{.role_factories = {{Role::Satellite, open_logged_satellite_service},
                                                        {Role::Station, open_station_service},
                                                        {Role::Ground, open_observed_ground_service}},
                                     .network_driver = *emulation,

@@ -25,8 +25,8 @@ TEST(RecordMaintenanceTest, PacksOldRecordsOnlyAfterTheStartDelay) {
 
 /// Returns whether a compaction packs old records `idle_duration` after the last release of a node of version 0.2.0.
 /// `unseen_signers` has node names by file ID. That node has released "legacy", and an upgraded one "later".
-bool is_packed_after_legacy_release(Duration idle_duration,
-                                    const std::map<std::string, std::string>& unseen_signers = {}) {
+Result<bool> is_packed_after_legacy_release(Duration idle_duration,
+                                            const std::map<std::string, std::string>& unseen_signers = {}) {
   const TemporaryDirectory directory;
   GuardedStore ground(make_directory_location(get_posix_file_system(), directory.get_path()), {}, {.seed = 1}, 1);
   for (const char* file_id : {"a", "b"}) require_value(SampleFile({"imaging", file_id}, 1, 10).deliver_file(ground));
@@ -48,19 +48,23 @@ bool is_packed_after_legacy_release(Duration idle_duration,
   };
   const std::string record_path = directory.get_path() + "/.crossflow/ledger/imaging/a.json";
   const Result<> result = compact_due_records({directory.get_path()}, release_time + idle_duration, find_unseen_signer);
-  EXPECT_TRUE(result || result.error().code == ErrorCode::Conflict);
-  return std::filesystem::hard_link_count(record_path) > 1;
+  const bool is_packed = std::filesystem::hard_link_count(record_path) > 1;
+  EXPECT_TRUE(result || !is_packed);
+  return result.map([&] { return is_packed; });
 }
 
 TEST(RecordMaintenanceTest, PacksNothingWhileALegacyNodeReleasesFiles) {
-  EXPECT_FALSE(is_packed_after_legacy_release(1h));
-  EXPECT_TRUE(is_packed_after_legacy_release(kCompactionStartDelay));
+  EXPECT_FALSE(require_value(is_packed_after_legacy_release(1h)));
+  EXPECT_TRUE(require_value(is_packed_after_legacy_release(kCompactionStartDelay)));
 }
 
 TEST(RecordMaintenanceTest, PacksNothingWhileALegacyNodeIsIdle) {
   const Duration idle_duration = kCompactionStartDelay + 24h;
-  EXPECT_FALSE(is_packed_after_legacy_release(idle_duration, {{"legacy", "north"}, {"later", "south"}}));
-  EXPECT_TRUE(is_packed_after_legacy_release(idle_duration, {{"legacy", "north"}, {"later", "north"}}));
+  const Result<bool> result = is_packed_after_legacy_release(idle_duration, {{"legacy", "north"}, {"later", "south"}});
+  ASSERT_FALSE(result.has_value());
+  EXPECT_EQ(result.error().code, ErrorCode::Conflict);
+  EXPECT_NE(result.error().message.find("ground node north"), std::string::npos);
+  EXPECT_TRUE(require_value(is_packed_after_legacy_release(idle_duration, {{"legacy", "north"}, {"later", "north"}})));
 }
 
 TEST(RecordMaintenanceTest, PacksNothingBesideALegacyNodeWithoutReleases) {

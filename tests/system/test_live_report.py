@@ -125,7 +125,7 @@ def test_user_file_causes_no_violation_in_a_scored_run(tmp_path: Path, browser: 
         wait_for_run_time(browser, 63)
         assert browser.get_text("verdict") == "Running: no violation so far"
         process.send_signal(signal.SIGINT)
-        assert "refusals for lack of space are not checked" in wait_for_exit(process)
+        assert "not checked" not in wait_for_exit(process)
     summary = read_summary(output)
     assert summary["passed"] and summary["promises"][3]["checked_count"] > 0
     browser.wait_for_text("verdict", "Stopped at")

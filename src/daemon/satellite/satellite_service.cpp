@@ -90,11 +90,17 @@ class SatelliteService final : public RoleService {
 }  // namespace
 
 Result<std::unique_ptr<RoleService>> open_satellite_service(const RoleEnvironment& environment) {
+  return open_observed_satellite_service(environment, nullptr);
+}
+
+Result<std::unique_ptr<RoleService>> open_observed_satellite_service(const RoleEnvironment& environment,
+                                                                     std::unique_ptr<IntakeObserver> observer) {
   // The spool holds every tenant's files, and an operator may have created the state directory with any mode.
   umask(S_IRWXG | S_IRWXO);
   chmod(get_spool_directory(environment.node.state_directory).c_str(), S_IRWXU);
   ASSIGN_OR_RETURN(std::unique_ptr<SatelliteNode> node,
                    SatelliteNode::open(environment.configuration.node, environment.node, TimePoint::clock::now()));
+  node->get_intake().set_observer(std::move(observer));
   return std::make_unique<SatelliteService>(std::move(node), environment);
 }
 

@@ -3,6 +3,7 @@
 #include "daemon/configuration/node_settings_reader.hpp"
 #include "testbed/emulated_network/decode_log.hpp"
 #include "testbed/emulated_network/emulated_network.hpp"
+#include "testbed/emulated_network/intake_log.hpp"
 
 namespace crossflow {
 namespace {
@@ -77,6 +78,11 @@ class ConfiguredEmulation final : public LinkEmulation {
     return open_decode_log(*decode_log_path_);
   }
 
+  Result<std::unique_ptr<IntakeObserver>> open_intake_observer(std::uint64_t spool_bytes) override {
+    if (!intake_log_path_) return nullptr;
+    return open_intake_log(*intake_log_path_, spool_bytes);
+  }
+
   void apply_settings() override {
     if (network_ != nullptr) network_->set_links(links_);
   }
@@ -84,6 +90,7 @@ class ConfiguredEmulation final : public LinkEmulation {
  private:
   void read_section(ConfigurationTable& section, const NodeConfiguration& configuration) {
     decode_log_path_ = section.get_path("decode_log");
+    intake_log_path_ = section.get_path("intake_log");
     links_ = {section.get_integer("seed", 0).value_or(0), std::vector<EmulatedPort>(configuration.node.ports.size())};
     PortIntervals intervals;
     section.read_tables(
@@ -96,6 +103,7 @@ class ConfiguredEmulation final : public LinkEmulation {
 
   std::optional<SocketAddress> listen_;
   std::optional<std::string> decode_log_path_;
+  std::optional<std::string> intake_log_path_;
   EmulatedLinks links_;
   EmulatedNetwork* network_ = nullptr;
 };

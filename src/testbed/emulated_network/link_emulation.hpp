@@ -5,6 +5,7 @@
 
 namespace crossflow {
 
+class IntakeObserver;
 class ReceiverObserver;
 
 /// Acts as its base class if the configuration has no such section.
@@ -12,6 +13,8 @@ class LinkEmulation : public NetworkDriver {
  public:
   /// Returns null if the configuration names no decode log.
   virtual Result<std::unique_ptr<ReceiverObserver>> open_observer() = 0;
+  /// Returns null if the configuration names no intake log.
+  virtual Result<std::unique_ptr<IntakeObserver>> open_intake_observer(std::uint64_t spool_bytes) = 0;
 };
 
 std::unique_ptr<LinkEmulation> make_link_emulation();

@@ -97,6 +97,7 @@ toml::table encode_emulation(const Deployment& deployment, NodeIndex node, std::
                         {"links", std::move(links)},
                         {"isolations", std::move(isolations)}};
   if (scenario.nodes[node].role == Role::Ground) emulation.insert("decode_log", kNodeDecodeLogName);
+  if (scenario.nodes[node].role == Role::Satellite) emulation.insert("intake_log", kNodeIntakeLogName);
   return emulation;
 }
 

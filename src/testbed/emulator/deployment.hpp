@@ -14,6 +14,7 @@ inline constexpr const char* kNodeLogName = "node.log";
 inline constexpr const char* kNodeSocketName = "api.sock";
 inline constexpr const char* kNodeStateName = "state";
 inline constexpr const char* kNodeDecodeLogName = "decode.log";
+inline constexpr const char* kNodeIntakeLogName = "intake.log";
 /// A sibling of the nodes' directories. No node's name starts with a dot.
 inline constexpr const char* kRunKeyDirectoryName = ".keys";
 

@@ -103,7 +103,8 @@ void remove_node_states(const Deployment& deployment) {
       has_preserved_spool = true;
       continue;
     }
-    for (const char* name : {kNodeStateName, kNodeBindingName, kNodeStartTimeName, kNodeSocketName, kNodeDecodeLogName})
+    for (const char* name : {kNodeStateName, kNodeBindingName, kNodeStartTimeName, kNodeSocketName, kNodeDecodeLogName,
+                             kNodeIntakeLogName})
       fs::remove_all(directory / name, ignored_error);
   }
   if (has_preserved_spool) return;  // Its node needs the keys to start.

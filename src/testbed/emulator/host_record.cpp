@@ -2,6 +2,8 @@
 
 #include <fmt/ranges.h>
 
+#include <cmath>
+
 #include "crypto/sha256.hpp"
 
 namespace crossflow {
@@ -17,7 +19,7 @@ void append_elements(std::vector<Element>& target, std::vector<Element>& source)
 
 void append_observations(RunObservations& target, RunObservations& source) {
   auto& [submissions, decodes, releases, outcomes, violations, resources, traffic, staging, reports, user_progress,
-         crashes, user_files] = source;
+         crashes, user_files, user_uploads, changed_limits] = source;
   append_elements(target.submissions, submissions);
   append_elements(target.decodes, decodes);
   append_elements(target.releases, releases);
@@ -30,6 +32,8 @@ void append_observations(RunObservations& target, RunObservations& source) {
   append_elements(target.user_progress, user_progress);
   append_elements(target.crashes, crashes);
   append_elements(target.user_files, user_files);
+  append_elements(target.user_uploads, user_uploads);
+  append_elements(target.changed_limits, changed_limits);
 }
 
 /// Restores the order submission, release, acknowledgement where clock differences alone can have reversed it.
@@ -95,7 +99,8 @@ RunRecord evaluate_host_records(const Scenario& scenario, std::vector<HostRecord
   for (HostRecord& host : hosts) {
     description.end_s = std::min(description.end_s, host.end_s);
     description.is_finished &= host.is_finished;
-    description.has_other_clients |= host.has_other_clients;
+    for (NodeIndex node = 0; host.has_unlogged_users && node < scenario.nodes.size(); ++node)
+      host.observations.changed_limits.push_back({node, -INFINITY, INFINITY});
     description.process_count += host.process_count;
     accumulate_host_record(total, std::move(host));
   }

@@ -17,7 +17,7 @@ struct HostRecord {
   std::size_t host_index = 0;
   double end_s = 0;
   bool is_finished = false;
-  bool has_other_clients = false;
+  bool has_unlogged_users = false;  ///< Only in a part of an earlier version, which lacks their uploads and limits.
   std::size_t process_count = 0;
   double cpu_seconds = 0;
   double setup_cpu_seconds = 0;  ///< The part of `cpu_seconds` before time 0.

@@ -37,7 +37,7 @@ struct nlohmann::adl_serializer<crossflow::NodeReport> {
   }                                                                 \
   static void from_json(const nlohmann::json& input, Type& value) { \
     auto& [__VA_ARGS__] = value;                                    \
-    decode_members(input, __VA_ARGS__);                             \
+    decode_members<Type>(input, __VA_ARGS__);                       \
   }
 
 namespace crossflow {
@@ -51,11 +51,20 @@ nlohmann::json encode_members(const auto&... members) {
   return output;
 }
 
-/// The array of an earlier version lacks the last members, which keep their values.
+/// The number of last members that an earlier version did not write. They keep their default values.
+template <typename Type>
+constexpr std::size_t kOptionalMemberCount = 0;
+template <>
+constexpr std::size_t kOptionalMemberCount<UserProgress> = 1;
+template <>
+constexpr std::size_t kOptionalMemberCount<RunObservations> = 3;
+
+template <typename Type>
 void decode_members(const nlohmann::json& input, auto&... members) {
+  const std::size_t count = std::max(input.size(), sizeof...(members) - kOptionalMemberCount<Type>);
   std::size_t index = 0;
   const auto decode_member = [&](auto& member) {
-    if (!input.is_array() || index < input.size()) input.at(index++).get_to(member);
+    if (index < count) input.at(index++).get_to(member);
   };
   (decode_member(members), ...);
 }
@@ -73,15 +82,17 @@ CROSSFLOW_DEFINE_JSON_ARRAY(ResourceSample, node, time_s, cpu_seconds, rss_bytes
                             spool_bytes, wait_cause)
 CROSSFLOW_DEFINE_JSON_ARRAY(UserProgress, second, node, tenant, decoded_bytes, waiting_bytes)
 CROSSFLOW_DEFINE_JSON_ARRAY(ObservedUserFile, node, key, size_bytes, finished_s)
+CROSSFLOW_DEFINE_JSON_ARRAY(ObservedUserUpload, node, key, priority, size_bytes, start_s, end_s, outcome)
+CROSSFLOW_DEFINE_JSON_ARRAY(ChangedLimits, node, start_s, end_s)
 CROSSFLOW_DEFINE_JSON_ARRAY(ObservedCrash, node, time_s, duration_s)
 CROSSFLOW_DEFINE_JSON_ARRAY(TrafficSample, sender, start_s, end_s, sent_bytes, estimated_capacity, planned_rate)
 CROSSFLOW_DEFINE_JSON_ARRAY(StagingSample, time_s, staging_bytes)
 CROSSFLOW_DEFINE_JSON_ARRAY(RunObservations, submissions, decodes, releases, outcomes, violations, resources, traffic,
-                            staging, reports, user_progress, crashes, user_files)
+                            staging, reports, user_progress, crashes, user_files, user_uploads, changed_limits)
 CROSSFLOW_DEFINE_JSON_ARRAY(ScenarioOverrides, scale, duration_s, drain_s, seed)
 CROSSFLOW_DEFINE_JSON_ARRAY(ProtocolOptions, routing, coding, generation_size, round_period, poll_interval, path_count)
 CROSSFLOW_DEFINE_JSON_ARRAY(HostRecord, scenario_fingerprint, overrides, protocol, start_time_s, host_count, host_index,
-                            end_s, is_finished, has_other_clients, process_count, cpu_seconds, setup_cpu_seconds,
+                            end_s, is_finished, has_unlogged_users, process_count, cpu_seconds, setup_cpu_seconds,
                             launcher_cpu_seconds, late_timer_fraction, unexpected_exits, observations)
 
 Result<HostRecord> read_host_record(const std::filesystem::path& directory) {
@@ -89,9 +100,13 @@ Result<HostRecord> read_host_record(const std::filesystem::path& directory) {
   ASSIGN_OR_RETURN(const Bytes bytes, read_whole_file(get_posix_file_system(), path));
   try {
     const nlohmann::json input = nlohmann::json::from_cbor(bytes);
-    if (input.at(0) == kFormatVersion) return input.at(1).get<HostRecord>();
-    return make_error(ErrorCode::UnsupportedFormat, "{} does not have format version {}", path.string(),
-                      kFormatVersion);
+    if (input.at(0) != kFormatVersion) {
+      return make_error(ErrorCode::UnsupportedFormat, "{} does not have format version {}", path.string(),
+                        kFormatVersion);
+    }
+    HostRecord record = input.at(1).get<HostRecord>();
+    record.has_unlogged_users |= record.observations.user_uploads.empty() && !record.observations.user_files.empty();
+    return record;
   } catch (const std::exception& exception) {
     return make_error(ErrorCode::InvalidArgument, "{} is damaged: {}", path.string(), exception.what());
   }

@@ -131,7 +131,6 @@ class Launcher {
                                        .protocol = options_.run.protocol,
                                        .end_s = std::max(0.0, loop_.get_time_s() - kLiveReportLagSeconds),
                                        .is_finished = false,
-                                       .has_other_clients = options_.keeps_running,
                                        .process_count = scenario_.nodes.size(),
                                        .warnings = processes_.get_unexpected_exits()};
       return write_run_record(evaluate_run(scenario_, description, get_settled_observations()), directory);
@@ -141,15 +140,14 @@ class Launcher {
     return {};
   }
 
-  [[nodiscard]] RunObservations get_observations() const {
+  [[nodiscard]] RunObservations get_observations() {
     RunObservations observations = recorder_.get_observations();
-    observations.user_progress = user_files_.list_progress();
-    observations.user_files = user_files_.list_accepted_files();
+    user_files_.add_observations(observations);
     return observations;
   }
 
   /// Omits each acknowledgement whose file is still being hashed, which would look like a violation.
-  [[nodiscard]] RunObservations get_settled_observations() const {
+  [[nodiscard]] RunObservations get_settled_observations() {
     RunObservations observations = get_observations();
     const std::vector<Delivery> deliveries = tabulate_deliveries(scenario_, observations);
     std::erase_if(observations.outcomes, [&deliveries](const ObservedOutcome& outcome) {
@@ -203,11 +201,10 @@ class Launcher {
     return loop_.finish_tasks([this] { return pending_count_ == 0; });
   }
 
-  [[nodiscard]] HostRecord make_host_record(double end_s, bool is_finished) const {
+  [[nodiscard]] HostRecord make_host_record(double end_s, bool is_finished) {
     HostRecord record = history_;
     record.end_s = end_s;
     record.is_finished = is_finished;
-    record.has_other_clients = options_.keeps_running;
     record.process_count = context_.deployment.local_nodes.size();
     accumulate_host_record(record, {.cpu_seconds = processes_.get_cpu_seconds(),
                                     .setup_cpu_seconds = setup_cpu_seconds_,

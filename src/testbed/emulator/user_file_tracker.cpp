@@ -15,12 +15,25 @@ void UserFileTracker::start_polling() {
   for (std::size_t index = 0; index < satellites.size(); ++index) {
     const auto poll_if_needed = [this, node = satellites[index]] {
       // A listing costs CPU time, which would distort the measurements of a run without users.
-      const bool has_users =
-          context_.options.keeps_running || user_sources_.contains(context_.scenario.nodes[node].name);
-      if (has_users && !is_stopped_ && !is_polling_[node]) poll_satellite(node);
+      if (!is_stopped_ && !is_polling_[node] && has_users(node)) poll_satellite(node);
     };
     context_.loop.schedule_periodic_task(interval_s * index / satellites.size(), interval_s, poll_if_needed);
   }
+}
+
+const IntakeHistory& UserFileTracker::read_intake_history(NodeIndex node) {
+  IntakeLog& log = intake_logs_.try_emplace(node, IntakeLog{{context_.scenario, node}}).first->second;
+  if (!context_.deployment.is_local(node)) return log.history;
+  // After an error, the next call continues at the same offset.
+  std::ignore = read_intake_log(
+      context_.deployment.get_node_directory(node) / kNodeIntakeLogName, log.offset,
+      [&](const IntakeEvent& event) { log.history.add_event(event, context_.loop.to_run_seconds(event.time)); });
+  return log.history;
+}
+
+bool UserFileTracker::has_users(NodeIndex node) {
+  const std::lock_guard lock(mutex_);
+  return !read_intake_history(node).get_uploads().empty();
 }
 
 void UserFileTracker::stop_polling() {
@@ -67,36 +80,56 @@ void UserFileTracker::record_status(NodeIndex node, const TransferStatus& status
 
 void UserFileTracker::record_decode(const DecodedRange& range, double time_s) {
   if (context_.scenario.find_row(range.tenant, range.file_id)) return;
-  user_sources_.emplace(range.source_name);
   const SourceKey key{range.source_name, FileKey{std::string(range.tenant), std::string(range.file_id)}};
   const auto interval = boost::icl::interval<std::uint64_t>::right_open(range.offset, range.offset + range.length);
   const std::lock_guard lock(mutex_);
   UserFile& file = files_[key];
-  file.decoded_bytes[static_cast<std::int32_t>(std::max(0.0, time_s))] +=
-      range.length - boost::icl::length(file.decoded_ranges & interval);
+  const std::uint64_t known_bytes = boost::icl::length(file.decoded_ranges);
   file.decoded_ranges += interval;
+  file.decoded_bytes[static_cast<std::int32_t>(std::max(0.0, time_s))] +=
+      boost::icl::length(file.decoded_ranges) - known_bytes;
   file.start_s = std::min(file.start_s, time_s);
 }
 
-std::vector<ObservedUserFile> UserFileTracker::list_accepted_files() const {
-  std::vector<ObservedUserFile> files;
+void UserFileTracker::add_observations(RunObservations& observations) {
   const std::lock_guard lock(mutex_);
+  // A resumed run must not inherit an infinite interval.
+  const auto append_intervals = [this](auto& target, const auto& intervals) {
+    for (const auto& interval : intervals)
+      target.emplace_back(interval).end_s = std::min(interval.end_s, context_.loop.get_time_s());
+  };
+  for (const NodeIndex node : context_.scenario.list_nodes(Role::Satellite)) {
+    const IntakeHistory& history = read_intake_history(node);
+    append_intervals(observations.user_uploads, history.get_uploads());
+    append_intervals(observations.changed_limits, history.get_changed_limits());
+  }
+  add_progress(observations.user_progress);
+  add_accepted_files(observations.user_files);
+}
+
+void UserFileTracker::add_accepted_files(std::vector<ObservedUserFile>& files) const {
+  std::map<std::pair<NodeIndex, FileKey>, ObservedUserFile> accepted_files;
   for (const auto& [key, file] : files_) {
     if (!file.status) continue;
     const TransferState state = file.status->state;
     const bool is_finished = state == TransferState::Acknowledged || state == TransferState::Cancelled;
-    files.push_back(
-        {file.node, key.second, file.status->size, is_finished ? std::optional(file.finished_s) : std::nullopt});
+    accepted_files[{file.node, key.second}] = {file.node, key.second, file.status->size,
+                                               is_finished ? std::optional(file.finished_s) : std::nullopt};
   }
-  return files;
+  // No listing may have followed the latest acceptance.
+  for (const auto& [node, log] : intake_logs_) {
+    for (const auto& [key, upload] : log.history.get_acceptances()) {
+      ObservedUserFile& file = accepted_files[{node, key}];
+      if (file.finished_s < upload.start_s) file = {node, key, upload.size_bytes.value_or(0)};
+    }
+  }
+  for (const auto& [key, file] : accepted_files) files.push_back(file);
 }
 
-std::vector<UserProgress> UserFileTracker::list_progress() const {
+void UserFileTracker::add_progress(std::vector<UserProgress>& progress) const {
   std::map<std::string_view, NodeIndex> satellites;
   for (const NodeIndex node : context_.scenario.list_nodes(Role::Satellite))
     satellites.emplace(context_.scenario.nodes[node].name, node);
-  std::vector<UserProgress> progress;
-  const std::lock_guard lock(mutex_);
   for (const auto& [key, file] : files_) {
     if (!satellites.contains(key.first)) continue;
     const NodeIndex node = satellites.at(key.first);
@@ -113,7 +146,6 @@ std::vector<UserProgress> UserFileTracker::list_progress() const {
       progress.push_back({second, node, key.second.tenant, 0, waiting_bytes});
     }
   }
-  return progress;
 }
 
 Result<> UserFileTracker::write_tables() const {

@@ -6,6 +6,7 @@
 #include <mutex>
 #include <set>
 
+#include "testbed/emulator/intake_history.hpp"
 #include "testbed/emulator/node_clients.hpp"
 
 namespace crossflow {
@@ -26,10 +27,8 @@ class UserFileTracker {
   void read_unlisted_spools();
   /// Ignores the scenario's files.
   void record_decode(const DecodedRange& range, double time_s);
-  /// Thread-safe.
-  [[nodiscard]] std::vector<UserProgress> list_progress() const;
-  /// Returns the files that a satellite has listed. Thread-safe.
-  [[nodiscard]] std::vector<ObservedUserFile> list_accepted_files() const;
+  /// Adds all that concerns users. Their uploads and limits are complete up to the time of the call. Thread-safe.
+  void add_observations(RunObservations& observations);
   /// Writes the tables of docs/testbed.md if there is a file. Thread-safe.
   [[nodiscard]] Result<> write_tables() const;
 
@@ -49,18 +48,29 @@ class UserFileTracker {
     bool was_paused = false;
   };
 
+  struct IntakeLog {
+    IntakeHistory history;
+    std::uint64_t offset = 0;
+  };
+
+  /// These require `mutex_`.
+  const IntakeHistory& read_intake_history(NodeIndex node);
+  void add_progress(std::vector<UserProgress>& progress) const;
+  void add_accepted_files(std::vector<ObservedUserFile>& files) const;
+
+  bool has_users(NodeIndex node);
   void poll_satellite(NodeIndex node);
   void record_status(NodeIndex node, const TransferStatus& status);
 
   RunContext context_;
   NodeClients& clients_;
   std::vector<bool> is_polling_;
-  std::set<std::string, std::less<>> user_sources_;  // The satellites of which a user's file has been decoded.
-  std::set<NodeIndex> listed_nodes_;                 // Those that have answered the request of stop_polling().
+  std::set<NodeIndex> listed_nodes_;  // Those that have answered the request of stop_polling().
   std::size_t pending_count_ = 0;
   bool is_stopped_ = false;
-  mutable std::mutex mutex_;  // Guards `files_`, which only the loop's thread changes.
+  mutable std::mutex mutex_;  // Guards the members below.
   std::map<SourceKey, UserFile> files_;
+  std::map<NodeIndex, IntakeLog> intake_logs_;
 };
 
 }  // namespace crossflow

@@ -13,9 +13,8 @@ bool is_fairness_checked(const RunDescription& description) {
 bool is_drain_checked(const RunRecord& record) { return record.scenario.must_drain && record.description.is_finished; }
 
 std::size_t count_checked_submissions(const RunRecord& record) {
-  return record.observations.submissions.size() - count_unchecked_refusals(record.scenario, record.observations,
-                                                                           record.deliveries,
-                                                                           record.description.has_other_clients);
+  return record.observations.submissions.size() -
+         count_unchecked_submissions(record.scenario, record.observations, record.deliveries);
 }
 
 class PromiseChecker {
@@ -93,12 +92,11 @@ class PromiseChecker {
   }
 
   void check_refusals() {
-    for (const ObservedSubmission* refusal : find_unjustified_refusals(
-             scenario_, record_.observations, record_.deliveries, record_.description.has_other_clients)) {
+    for (const ObservedSubmission* refusal :
+         find_unjustified_refusals(scenario_, record_.observations, record_.deliveries)) {
       add_violation(Promise::ExplicitRefusal, refusal->row, "was refused at {:.3f} s although the spool had space: {}",
                     refusal->end_s, refusal->reason);
     }
-    if (record_.description.has_other_clients) return;  // They may have changed the limits.
     for (const ObservedSubmission* acceptance :
          find_excessive_acceptances(scenario_, record_.observations, record_.deliveries)) {
       add_violation(Promise::ExplicitRefusal, acceptance->row, "was accepted at {:.3f} s beyond the spool's limits",

@@ -10,6 +10,8 @@ namespace {
 constexpr double kDeletionSeconds = 1;
 /// The observer of the store may see a release this late.
 constexpr double kReleaseObservationSeconds = 1;
+/// A refused file keeps its position for this long.
+constexpr double kRetryTimeoutSeconds = 3;
 
 struct SpoolLoad {
   double bytes = 0;
@@ -93,16 +95,42 @@ bool exceeds_limits(const Scenario& scenario, const ScenarioTransfer& transfer, 
          tenant.file_count > get_default_limit(SpoolSettings().max_file_count, others.file_count);
 }
 
+void add_user_load(LoadHistories& histories, const RunObservations& observations) {
+  const auto add_load = [&](NodeIndex node, const FileKey& key, double size_bytes, double start_s, double end_s) {
+    for (const std::string_view tenant : {std::string_view(key.tenant), std::string_view()})
+      histories[{node, tenant}].add_file(size_bytes, start_s, end_s + kDeletionSeconds);
+  };
+  std::map<std::pair<NodeIndex, FileKey>, double> start_times;
+  for (const auto& [node, key, priority, size_bytes, start_s, end_s, outcome] : observations.user_uploads) {
+    if (outcome == SubmissionOutcome::Accepted || outcome == SubmissionOutcome::Unanswered) {
+      double& first_start_s = start_times.try_emplace({node, key}, start_s).first->second;
+      first_start_s = std::min(first_start_s, start_s);
+    }
+    if (outcome == SubmissionOutcome::Rejected || outcome == SubmissionOutcome::Unanswered)
+      add_load(node, key, size_bytes.value_or(0), start_s, end_s);
+  }
+  for (const auto& [node, key, size_bytes, finished_s] : observations.user_files) {
+    const double start_s = start_times.try_emplace({node, key}, -INFINITY).first->second;
+    add_load(node, key, size_bytes, start_s, finished_s.value_or(INFINITY));
+  }
+}
+
 /// Returns what each spool may have held.
 LoadHistories build_load_histories(const Scenario& scenario, const RunObservations& observations,
                                    std::span<const Delivery> deliveries) {
   std::map<RowIndex, double> start_times;
   std::map<RowIndex, double> accepted_start_times;
+  std::map<RowIndex, double> duplicate_start_times;  // By original row.
   for (const ObservedSubmission& submission : observations.submissions) {
     if (is_refusal(submission)) continue;
     if (submission.outcome == SubmissionOutcome::Accepted) accepted_start_times[submission.row] = submission.start_s;
     double& start_s = start_times.try_emplace(submission.row, submission.start_s).first->second;
     start_s = std::min(start_s, submission.start_s);
+  }
+  for (const auto& [row, start_s] : start_times) {
+    if (row == scenario.get_original_row(row)) continue;
+    double& first_start_s = duplicate_start_times.try_emplace(scenario.get_original_row(row), start_s).first->second;
+    first_start_s = std::min(first_start_s, start_s);
   }
   std::set<std::pair<RowIndex, double>> acknowledgements;
   for (const ObservedOutcome& outcome : observations.outcomes) {
@@ -112,9 +140,12 @@ LoadHistories build_load_histories(const Scenario& scenario, const RunObservatio
   const auto find_removal_time = [&](RowIndex row) -> std::optional<double> {
     if (!deliveries[row].accepted_s) return deliveries[row].acknowledged_s;
     const RowIndex original_row = scenario.get_original_row(row);
-    // An original row that starts after its duplicate's receipt is the repetition.
-    if (row == original_row && deliveries[row].acknowledged_s >= start_times.at(row))
-      return deliveries[row].acknowledged_s;
+    // An original row whose attempt ends after its duplicate's receipt can be the repetition.
+    const std::optional<double> acknowledged_s = deliveries[row].acknowledged_s;
+    const auto duplicate = duplicate_start_times.find(row);
+    const bool may_follow_duplicate = duplicate != duplicate_start_times.end() && duplicate->second <= acknowledged_s &&
+                                      acknowledged_s < deliveries[row].accepted_s;
+    if (row == original_row && acknowledged_s >= start_times.at(row) && !may_follow_duplicate) return acknowledged_s;
     // That receipt can overtake the answer to the submission.
     for (const double earliest_s : {*deliveries[row].accepted_s, accepted_start_times.at(row)}) {
       const auto next = acknowledgements.lower_bound({original_row, earliest_s});
@@ -128,11 +159,7 @@ LoadHistories build_load_histories(const Scenario& scenario, const RunObservatio
     if (end_s) *end_s += kDeletionSeconds;
     add_file(histories, scenario.transfers[row], start_s, end_s);
   }
-  for (const auto& [node, key, size_bytes, finished_s] : observations.user_files) {
-    const std::optional<double> end_s = finished_s ? std::optional(*finished_s + kDeletionSeconds) : std::nullopt;
-    for (const std::string_view tenant : {std::string_view(key.tenant), std::string_view()})
-      histories[{node, tenant}].add_file(size_bytes, -INFINITY, end_s);
-  }
+  add_user_load(histories, observations);
   for (auto& [key, history] : histories) history.accumulate_changes();
   return histories;
 }
@@ -154,14 +181,13 @@ bool has_cause(const Scenario& scenario, const ObservedSubmission& refusal, Load
   });
 }
 
-/// The justified refusals, by satellite, tenant and priority, and then by their end.
+/// The refusals that are no violation, by satellite, tenant and priority, and then by their end.
 using WaitingFiles =
     std::map<std::tuple<NodeIndex, std::string_view, Priority>, std::multimap<double, const ObservedSubmission*>>;
 
 /// Returns whether a file of the same tenant with a higher priority had just been refused, and was not accepted yet.
 bool yields_to_waiting_file(const Scenario& scenario, const ObservedSubmission& refusal, WaitingFiles& waiting_files,
                             const std::set<std::pair<RowIndex, double>>& acceptances) {
-  constexpr double kRetryTimeoutSeconds = 3;
   const ScenarioTransfer& transfer = scenario.transfers[refusal.row];
   for (const Priority priority : {Priority::Urgent, Priority::Normal}) {
     if (priority <= transfer.priority || refusal.outcome != SubmissionOutcome::Refused) break;
@@ -176,6 +202,42 @@ bool yields_to_waiting_file(const Scenario& scenario, const ObservedSubmission& 
     }
   }
   return false;
+}
+
+/// Returns whether `interval`, extended by `extension_s`, overlaps `attempt` on the same satellite.
+bool overlaps_attempt(const Scenario& scenario, const auto& interval, double extension_s,
+                      const ObservedSubmission& attempt) {
+  return interval.node == scenario.transfers[attempt.row].node && interval.start_s <= attempt.end_s &&
+         interval.end_s + extension_s >= attempt.start_s;
+}
+
+bool meets_changed_limits(const Scenario& scenario, const RunObservations& observations,
+                          const ObservedSubmission& attempt) {
+  // A node logs its limits just before they apply.
+  constexpr double kApplicationSeconds = 1;
+  return std::ranges::any_of(observations.changed_limits, [&](const ChangedLimits& interval) {
+    return overlaps_attempt(scenario, interval, kApplicationSeconds, attempt);
+  });
+}
+
+bool meets_unsized_upload(const Scenario& scenario, const RunObservations& observations,
+                          const ObservedSubmission& refusal) {
+  return refusal.outcome == SubmissionOutcome::Refused &&
+         std::ranges::any_of(observations.user_uploads, [&](const ObservedUserUpload& upload) {
+           return !upload.size_bytes && upload.outcome != SubmissionOutcome::Refused &&
+                  overlaps_attempt(scenario, upload, kDeletionSeconds, refusal);
+         });
+}
+
+bool yields_to_user_file(const Scenario& scenario, const RunObservations& observations,
+                         const ObservedSubmission& refusal) {
+  const ScenarioTransfer& transfer = scenario.transfers[refusal.row];
+  return refusal.outcome == SubmissionOutcome::Refused &&
+         std::ranges::any_of(observations.user_uploads, [&](const ObservedUserUpload& upload) {
+           return upload.outcome == SubmissionOutcome::Refused && upload.priority > transfer.priority &&
+                  upload.key.tenant == transfer.tenant &&
+                  overlaps_attempt(scenario, upload, kRetryTimeoutSeconds, refusal);
+         });
 }
 
 /// The first acceptance of a file by a satellite.
@@ -212,11 +274,15 @@ std::vector<Admission> list_admissions(const Scenario& scenario, const RunObserv
   return admissions;
 }
 
-std::vector<const ObservedSubmission*> list_unexplained_refusals(const Scenario& scenario,
-                                                                 const RunObservations& observations,
-                                                                 std::span<const Delivery> deliveries) {
-  std::vector<const ObservedSubmission*> refusals;
-  if (std::ranges::none_of(observations.submissions, is_refusal)) return refusals;
+struct RefusalVerdicts {
+  std::vector<const ObservedSubmission*> unjustified_refusals;
+  std::size_t unchecked_count = 0;  ///< Without those that met changed limits.
+};
+
+RefusalVerdicts judge_refusals(const Scenario& scenario, const RunObservations& observations,
+                               std::span<const Delivery> deliveries) {
+  RefusalVerdicts verdicts;
+  if (std::ranges::none_of(observations.submissions, is_refusal)) return verdicts;
   LoadHistories histories = build_load_histories(scenario, observations, deliveries);
   std::set<std::pair<RowIndex, double>> acceptances;
   for (const ObservedSubmission& submission : observations.submissions) {
@@ -227,39 +293,19 @@ std::vector<const ObservedSubmission*> list_unexplained_refusals(const Scenario&
     for (const ObservedSubmission& submission : observations.submissions) {
       const ScenarioTransfer& transfer = scenario.transfers[submission.row];
       if (transfer.priority != priority || !is_refusal(submission)) continue;
-      if (has_cause(scenario, submission, histories) ||
-          yields_to_waiting_file(scenario, submission, waiting_files, acceptances)) {
+      const bool is_explained = has_cause(scenario, submission, histories) ||
+                                yields_to_waiting_file(scenario, submission, waiting_files, acceptances) ||
+                                yields_to_user_file(scenario, observations, submission) ||
+                                meets_changed_limits(scenario, observations, submission);
+      if (is_explained || meets_unsized_upload(scenario, observations, submission)) {
+        verdicts.unchecked_count += is_explained ? 0 : 1;
         waiting_files[{transfer.node, transfer.tenant, priority}].emplace(submission.end_s, &submission);
       } else {
-        refusals.push_back(&submission);
+        verdicts.unjustified_refusals.push_back(&submission);
       }
     }
   }
-  return refusals;
-}
-
-/// Returns the satellites that have accepted, sent or refused a file that is not the scenario's.
-std::set<NodeIndex> find_user_nodes(const Scenario& scenario, const RunObservations& observations) {
-  std::set<NodeIndex> nodes;
-  for (const ObservedUserFile& file : observations.user_files) nodes.insert(file.node);
-  for (const UserProgress& progress : observations.user_progress) nodes.insert(progress.node);
-  std::map<std::string_view, std::uint64_t> reported_refusal_counts;
-  for (const NodeReport& report : observations.reports)
-    reported_refusal_counts[report.identity.name] += report.intake.refused_files;
-  // A satellite may also have counted an attempt whose answer was lost.
-  std::vector<std::uint64_t> failed_attempt_counts(scenario.nodes.size());
-  for (const ObservedSubmission& attempt : observations.submissions)
-    failed_attempt_counts[scenario.transfers[attempt.row].node] += attempt.outcome != SubmissionOutcome::Accepted;
-  for (NodeIndex node = 0; node < scenario.nodes.size(); ++node) {
-    if (reported_refusal_counts[scenario.nodes[node].name] > failed_attempt_counts[node]) nodes.insert(node);
-  }
-  return nodes;
-}
-
-bool is_unchecked(const Scenario& scenario, const ObservedSubmission& unexplained_refusal,
-                  const std::set<NodeIndex>& user_nodes, bool has_other_clients) {
-  return unexplained_refusal.outcome == SubmissionOutcome::Refused &&
-         (has_other_clients || user_nodes.contains(scenario.transfers[unexplained_refusal.row].node));
+  return verdicts;
 }
 
 }  // namespace
@@ -276,6 +322,7 @@ std::vector<const ObservedSubmission*> find_excessive_acceptances(const Scenario
   for (auto& [key, history] : histories) history.accumulate_changes();
   std::vector<const ObservedSubmission*> acceptances;
   for (const auto& [acceptance, start_s, removal_s] : admissions) {
+    if (meets_changed_limits(scenario, observations, {acceptance->row, start_s, acceptance->end_s})) continue;
     const ScenarioTransfer& transfer = scenario.transfers[acceptance->row];
     const LoadHistory& spool_history = histories[{transfer.node, {}}];
     const LoadHistory& tenant_history = histories[{transfer.node, transfer.tenant}];
@@ -298,28 +345,22 @@ std::vector<const ObservedSubmission*> find_excessive_acceptances(const Scenario
 
 std::vector<const ObservedSubmission*> find_unjustified_refusals(const Scenario& scenario,
                                                                  const RunObservations& observations,
-                                                                 std::span<const Delivery> deliveries,
-                                                                 bool has_other_clients) {
-  const std::set<NodeIndex> user_nodes = find_user_nodes(scenario, observations);
-  std::vector<const ObservedSubmission*> refusals;
+                                                                 std::span<const Delivery> deliveries) {
+  std::vector<const ObservedSubmission*> refusals =
+      judge_refusals(scenario, observations, deliveries).unjustified_refusals;
   std::set<RowIndex> reported_rows;
-  for (const ObservedSubmission* refusal : list_unexplained_refusals(scenario, observations, deliveries)) {
-    if (is_unchecked(scenario, *refusal, user_nodes, has_other_clients)) continue;
-    if (reported_rows.insert(refusal->row).second) refusals.push_back(refusal);
-  }
+  std::erase_if(refusals,
+                [&](const ObservedSubmission* refusal) { return !reported_rows.insert(refusal->row).second; });
   return refusals;
 }
 
-std::size_t count_unchecked_refusals(const Scenario& scenario, const RunObservations& observations,
-                                     std::span<const Delivery> deliveries, bool has_other_clients) {
-  if (has_other_clients)
-    return std::ranges::count(observations.submissions, SubmissionOutcome::Refused, &ObservedSubmission::outcome);
-  const std::set<NodeIndex> user_nodes = find_user_nodes(scenario, observations);
-  if (user_nodes.empty()) return 0;
-  return std::ranges::count_if(list_unexplained_refusals(scenario, observations, deliveries),
-                               [&](const ObservedSubmission* refusal) {
-                                 return is_unchecked(scenario, *refusal, user_nodes, has_other_clients);
-                               });
+std::size_t count_unchecked_submissions(const Scenario& scenario, const RunObservations& observations,
+                                        std::span<const Delivery> deliveries) {
+  const std::size_t count = std::ranges::count_if(observations.submissions, [&](const ObservedSubmission& attempt) {
+    return meets_changed_limits(scenario, observations, attempt);
+  });
+  if (observations.user_uploads.empty()) return count;
+  return count + judge_refusals(scenario, observations, deliveries).unchecked_count;
 }
 
 }  // namespace crossflow

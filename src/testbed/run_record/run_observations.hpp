@@ -75,12 +75,31 @@ struct UserProgress {
   std::uint64_t waiting_bytes = 0;  ///< Accepted before this second, never seen paused, and decoded after it.
 };
 
-/// A file beside the scenario's that a satellite has accepted. The start of its upload is unknown.
+/// A file beside the scenario's that a satellite has accepted.
 struct ObservedUserFile {
   NodeIndex node = 0;
   FileKey key;
   std::uint64_t size_bytes = 0;
   std::optional<double> finished_s;  ///< When it was first seen as acknowledged or cancelled.
+};
+
+/// One attempt to submit a file beside the scenario's, as the satellite has logged it.
+struct ObservedUserUpload {
+  NodeIndex node = 0;
+  FileKey key;
+  Priority priority = Priority::Normal;
+  std::optional<std::uint64_t> size_bytes;  ///< The declared size, which the spool reserves at the start.
+  double start_s = 0;
+  double end_s = 0;
+  /// Refused only at the start. Rejected stands for every other failure.
+  SubmissionOutcome outcome = SubmissionOutcome::Accepted;
+};
+
+/// An interval in which a satellite's capacity, tenants or quotas were not the scenario's.
+struct ChangedLimits {
+  NodeIndex node = 0;
+  double start_s = 0;
+  double end_s = 0;
 };
 
 /// An exit of a node's process that no fault caused.
@@ -133,6 +152,8 @@ struct RunObservations {
   std::vector<UserProgress> user_progress;
   std::vector<ObservedCrash> crashes;
   std::vector<ObservedUserFile> user_files;
+  std::vector<ObservedUserUpload> user_uploads;
+  std::vector<ChangedLimits> changed_limits;
 };
 
 }  // namespace crossflow

@@ -156,12 +156,11 @@ RunRecord evaluate_run(const Scenario& scenario, RunDescription description, Run
   record.scores = compute_scores(scenario, record.deliveries, record.observations.decodes,
                                  static_cast<std::size_t>(scored_s), record.observations.user_progress);
   record.violations = check_promises(record);
-  if (const std::size_t unchecked_count = count_unchecked_refusals(scenario, record.observations, record.deliveries,
-                                                                   record.description.has_other_clients);
+  if (const std::size_t unchecked_count = count_unchecked_submissions(scenario, record.observations, record.deliveries);
       unchecked_count > 0) {
     record.description.warnings.push_back(fmt::format(
-        "refusals for lack of space are not checked, because your own files can share the spools ({} of {}).",
-        unchecked_count, sum_deliveries(scenario, record.deliveries).refusal_count));
+        "{} of {} submissions are not checked, because they met changed limits or an upload of undeclared size.",
+        unchecked_count, record.observations.submissions.size()));
   }
   return record;
 }

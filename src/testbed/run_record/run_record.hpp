@@ -19,9 +19,6 @@ struct RunDescription {
   bool is_finished = true;
   bool has_payload = true;
   bool checks_fairness = true;  ///< A baseline `protocol` is never checked.
-  /// Users are invited to operate the fleet. Their aborted uploads and changes of limits are not observed, so a refusal
-  /// for lack of space cannot be checked.
-  bool has_other_clients = false;
   std::size_t process_count = 1;
   std::optional<double> cpu_seconds;  ///< nullopt selects the sum over the node reports.
   /// Further members of summary.json.

@@ -65,6 +65,7 @@ Result<AcceptedFile> FileUpload::accept_file(const std::function<WallTime()>& re
   record_.status.update_time = record_.accept_time = std::chrono::floor<std::chrono::microseconds>(read_clock());
   Result<AcceptedFile> file = commit_file(manifest);
   if (file) admission_.handle_accepted(record_.key);
+  if (file && observer_) observer_->on_accepted(record_.size);
   return file;
 }
 

@@ -34,6 +34,7 @@ class FileUpload {
   Spool& spool_;
   AdmissionQueue& admission_;
   const PayloadHandler& payload_;
+  std::unique_ptr<UploadObserver> observer_;  ///< May be null. It outlives `writer_`.
   SpoolRecord record_;
   FileMetadata metadata_;
   std::optional<SpoolRecord> known_record_;   ///< What the spool had for the key at the start.

@@ -45,8 +45,14 @@ void Intake::set_policy(std::shared_ptr<const FleetPolicy> policy) {
     if (const auto quota = tenant_policy.get_terms(settings_.domain).spool_quota_bytes) quotas[tenant] = *quota;
   }
   const std::scoped_lock lock(mutex_);
+  if (observer_) observer_->on_policy(*policy, settings_.domain);
   spool_.set_quotas(std::move(quotas));
   policy_ = std::move(policy);
+}
+
+void Intake::set_observer(std::unique_ptr<IntakeObserver> observer) {
+  observer_ = std::move(observer);
+  if (observer_) observer_->on_policy(*policy_, settings_.domain);
 }
 
 Result<AcceptedFile> Intake::accept_file(const SubmitRequest& request, ContentReader& contents,
@@ -60,6 +66,7 @@ Result<FileUpload> Intake::start_upload(const SubmitRequest& request, ContentRea
   RETURN_IF_ERROR(validate_request(request));
   const FileKey key{request.tenant, request.file_id ? *request.file_id : generate_file_id()};
   FileUpload upload(spool_, admission_, *settings_.payload);
+  if (observer_) upload.observer_ = observer_->observe_upload(key, request);
   upload.record_ = {.key = key,
                     .name = request.name.empty() ? key.file_id : request.name,
                     .status = {.priority = static_cast<std::uint8_t>(request.priority), .deadline = request.deadline},
@@ -79,7 +86,9 @@ Result<FileUpload> Intake::start_upload(const SubmitRequest& request, ContentRea
   // An old receipt does not prove that the store still has the file, so such a file is spooled again, and the ground
   // decides. A damaged copy is replaced. Any other retry needs no space, so a full spool must not refuse it.
   if (!known || known->status.state == SpoolState::Acknowledged || known->status.state == SpoolState::Failed) {
-    ASSIGN_OR_RETURN(upload.writer_, admission_.admit_file(request, source, now));
+    Result<std::unique_ptr<SpoolWriter>> writer = admission_.admit_file(request, source, now);
+    if (!writer && writer.error().code == ErrorCode::NoSpace && upload.observer_) upload.observer_->on_refused();
+    ASSIGN_OR_RETURN(upload.writer_, std::move(writer));
     if (known) upload.writer_->allow_replacement(known->handle.sequence);
   } else {
     ASSIGN_OR_RETURN(upload.memory_reservation_,

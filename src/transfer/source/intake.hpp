@@ -11,6 +11,7 @@
 #include "storage/spool/spool.hpp"
 #include "transfer/format/transfer_types.hpp"
 #include "transfer/source/admission_queue.hpp"
+#include "transfer/source/intake_observer.hpp"
 #include "transfer/source/payload_handler.hpp"
 
 namespace crossflow {
@@ -55,6 +56,8 @@ class Intake {
 
   /// Replaces the tenants and their quotas.
   void set_policy(std::shared_ptr<const FleetPolicy> policy);
+  /// Call it before other threads use this object. `observer` may be null.
+  void set_observer(std::unique_ptr<IntakeObserver> observer);
 
   /// Returns once the contents and their record are durable. Errors, after which nothing is stored:
   /// - NoSpace: the spool or the tenant's quota is full. If request.size is set, `contents` has not been read.
@@ -77,6 +80,7 @@ class Intake {
   IntakeSettings settings_;
   Spool& spool_;
   AdmissionQueue admission_{spool_};
+  std::unique_ptr<IntakeObserver> observer_;
   mutable std::mutex mutex_;  // Guards the members below.
   std::shared_ptr<const FleetPolicy> policy_;
   Random random_;

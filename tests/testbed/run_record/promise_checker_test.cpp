@@ -41,6 +41,10 @@ class PromiseCheckerTest : public testing::Test {
     return promises;
   }
 
+  [[nodiscard]] std::size_t count_unchecked() const {
+    return observations_.submissions.size() - get_verdict(evaluate_record(), ExplicitRefusal).checked_count;
+  }
+
   Scenario scenario_ = load_scenario({.settings = "duration_s = 100\nspool_bytes = 1000",
                                       .links = "",
                                       .transfers = "1,far,a,600\n5,far,b,600\n50,far,a,600,,0\n101,far,a,1"});
@@ -109,46 +113,96 @@ TEST_F(PromiseCheckerTest, RefusalNeedsAFullSpoolOrDisk) {
 TEST_F(PromiseCheckerTest, UserFileExplainsRefusalsOnlyWhileItCanOccupyTheSpool) {
   observations_.submissions.push_back({1, 15, 15.1, Refused});
   observations_.releases.push_back({.key = {"a", "scene"}, .time_s = 12});
-  const auto count_unchecked = [this] {
-    const RunRecord record = evaluate_record();
-    EXPECT_THAT(record.violations, IsEmpty());
-    const std::size_t count = observations_.submissions.size() - get_verdict(record, ExplicitRefusal).checked_count;
-    EXPECT_EQ(record.description.warnings.size(), count);
-    return count;
-  };
-  observations_.user_files = {{.node = 0, .key = {"a", "scene"}, .size_bytes = 600, .finished_s = 16}};
+  ObservedUserUpload& upload = observations_.user_uploads.emplace_back(
+      ObservedUserUpload{0, {"a", "scene"}, Priority::Normal, 600, 11, 12, Accepted});
+  ObservedUserFile& file = observations_.user_files.emplace_back(ObservedUserFile{0, upload.key, 600, 16});
+  EXPECT_THAT(find_violations(), IsEmpty());
   EXPECT_EQ(count_unchecked(), 0);
-  observations_.user_files[0].finished_s = 13;
-  EXPECT_EQ(count_unchecked(), 1);
-  observations_.user_files[0].finished_s.reset();
-  EXPECT_EQ(count_unchecked(), 0);
-  observations_.user_files[0].size_bytes = 10;
-  EXPECT_EQ(count_unchecked(), 1);
-  observations_.user_files[0].node = 1;
+  file.finished_s = 13;
+  EXPECT_THAT(find_violations(), ElementsAre(ExplicitRefusal));
+  file.finished_s.reset();
+  EXPECT_THAT(find_violations(), IsEmpty());
+  file.size_bytes = 10;
+  EXPECT_THAT(find_violations(), ElementsAre(ExplicitRefusal));
+  file.size_bytes = 600;
+  upload.node = file.node = 1;
+  EXPECT_THAT(find_violations(), ElementsAre(ExplicitRefusal));
+  upload.node = file.node = 0;
+  upload.start_s = upload.end_s = 16;
   EXPECT_THAT(find_violations(), ElementsAre(ExplicitRefusal));
 }
 
-TEST_F(PromiseCheckerTest, OnlyRefusalsBeyondTheRecordedAttemptsShowAUser) {
+TEST_F(PromiseCheckerTest, UnacceptedUploadExplainsRefusalsOnlyWithItsDeclaredSizeAndDuration) {
+  observations_.submissions.push_back({1, 15, 15.1, Refused});
+  const auto check_upload = [this](std::uint64_t size_bytes, double start_s, double end_s, SubmissionOutcome outcome) {
+    observations_.user_uploads = {{0, {"a", "scene"}, Priority::Normal, size_bytes, start_s, end_s, outcome}};
+    EXPECT_EQ(count_unchecked(), 0);
+    return find_violations();
+  };
+  for (const SubmissionOutcome outcome : {Rejected, Unanswered}) {
+    EXPECT_THAT(check_upload(600, 12, 16, outcome), IsEmpty());
+    EXPECT_THAT(check_upload(10, 12, 16, outcome), ElementsAre(ExplicitRefusal));
+    EXPECT_THAT(check_upload(600, 12, 13, outcome), ElementsAre(ExplicitRefusal));
+    EXPECT_THAT(check_upload(600, 16, 17, outcome), ElementsAre(ExplicitRefusal));
+  }
+  EXPECT_THAT(check_upload(600, 12, 16, Refused), ElementsAre(ExplicitRefusal));
+}
+
+TEST_F(PromiseCheckerTest, UploadOfUndeclaredSizeLeavesOnlyConcurrentRefusalsForSpaceUnchecked) {
+  observations_.submissions.push_back({1, 15, 15.1, Refused});
+  observations_.user_uploads = {{0, {"a", "scene"}, Priority::Normal, std::nullopt, 12, 16, Rejected}};
+  EXPECT_THAT(find_violations(), IsEmpty());
+  EXPECT_EQ(count_unchecked(), 1);
+  EXPECT_THAT(evaluate_record().description.warnings, ElementsAre(HasSubstr("not checked")));
+  for (const ObservedSubmission& refusal : {ObservedSubmission{1, 18, 18.1, Refused}, {1, 15, 15.1, Rejected}}) {
+    observations_.submissions.back() = refusal;
+    EXPECT_THAT(find_violations(), ElementsAre(ExplicitRefusal));
+  }
+}
+
+TEST_F(PromiseCheckerTest, OnlyAUserFileThatWaitsWithAHigherPriorityHoldsBackAnother) {
+  observations_.submissions.push_back({1, 15, 15.1, Refused});
+  const auto check_refusal = [this](const char* tenant, Priority priority, double time_s) {
+    observations_.user_uploads = {{0, {tenant, "scene"}, priority, 900, time_s, time_s, Refused}};
+    return find_violations();
+  };
+  EXPECT_THAT(check_refusal("b", Priority::Urgent, 13), IsEmpty());
+  EXPECT_THAT(check_refusal("b", Priority::Urgent, 11), ElementsAre(ExplicitRefusal));
+  EXPECT_THAT(check_refusal("b", Priority::Normal, 13), ElementsAre(ExplicitRefusal));
+  EXPECT_THAT(check_refusal("a", Priority::Urgent, 13), ElementsAre(ExplicitRefusal));
+}
+
+TEST_F(PromiseCheckerTest, OvercountedRefusalsExcuseNothing) {
   observations_.submissions.push_back({1, 15, 15.1, Refused});
   NodeReport& report = observations_.reports.emplace_back();
   report.identity.name = scenario_.nodes[0].name;
-  report.intake.refused_files = 1;
-  EXPECT_THAT(find_violations(), ElementsAre(ExplicitRefusal));
   report.intake.refused_files = 2;
-  EXPECT_THAT(find_violations(), IsEmpty());
-  EXPECT_THAT(evaluate_record().description.warnings, ElementsAre(HasSubstr("not checked")));
-  observations_.submissions.push_back({1, 16, 16.1, Rejected});
-  report.intake.refused_files = 3;
   EXPECT_THAT(find_violations(), ElementsAre(ExplicitRefusal));
 }
 
-TEST_F(PromiseCheckerTest, OtherClientsLeaveOnlyRefusalsForSpaceUnchecked) {
-  description_.has_other_clients = true;
+TEST_F(PromiseCheckerTest, ChangedLimitsLeaveOnlyConcurrentAttemptsUnchecked) {
+  for (const ObservedSubmission& attempt :
+       {ObservedSubmission{1, 5, 5.1, Rejected}, {1, 15, 15.1, Refused}, {1, 5, 5.1, Accepted}}) {
+    observations_.submissions.resize(3);
+    observations_.submissions.push_back(attempt);
+    observations_.changed_limits = {{0, attempt.start_s - 1, attempt.start_s}};
+    EXPECT_THAT(find_violations(), IsEmpty());
+    EXPECT_EQ(count_unchecked(), 1);
+    for (const ChangedLimits& interval : {ChangedLimits{1, 0, 100}, {0, 2.5, 3}, {0, 16, 17}}) {
+      observations_.changed_limits = {interval};
+      EXPECT_THAT(find_violations(), ElementsAre(ExplicitRefusal));
+    }
+  }
+}
+
+TEST_F(PromiseCheckerTest, OriginalRowThatIsAnsweredAfterItsDuplicatesReceiptIsSpooledAgain) {
+  observations_.submissions[2] = {2, 1, 2, Accepted, observations_.submissions[0].sha256};
+  observations_.submissions[0].start_s = 9;
+  observations_.submissions[0].end_s = 11.5;
   observations_.submissions.push_back({1, 15, 15.1, Refused});
+  observations_.outcomes.push_back({0, 17});
   EXPECT_THAT(find_violations(), IsEmpty());
-  EXPECT_EQ(get_verdict(evaluate_record(), ExplicitRefusal).checked_count, 3);
-  EXPECT_THAT(evaluate_record().description.warnings, ElementsAre(HasSubstr("not checked")));
-  observations_.submissions.push_back({1, 16, 16.1, Rejected});
+  observations_.outcomes.back().time_s = 13;
   EXPECT_THAT(find_violations(), ElementsAre(ExplicitRefusal));
 }
 
