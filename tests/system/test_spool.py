@@ -263,7 +263,7 @@ def test_node_accepts_no_file_under_another_bind_mount_of_the_same_device(
         source.command_prefix = ["unshare", "--mount", "sh", "-ec", script, *paths] if name else []
         if not has_statx:
             source.command_prefix += ["strace", "-D", "-f", "-qq", "-o", "/dev/null", "-e", "trace=statx",
-                                      "-e", "inject=statx:error=ENOSYS"]
+                                      "-P", paths[1], "-e", "inject=statx:error=ENOSYS"]
         source.start()
         assert source.send_request("POST", f"/v1/transfers?tenant={TENANT}", b"new").status == expected_status
         source.stop()

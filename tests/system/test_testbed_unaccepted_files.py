@@ -55,7 +55,8 @@ def test_unfinished_upload_is_no_violation(tmp_path, has_accepted_file):
 def run_until_refusal(tmp_path, faults=SATELLITE_ISOLATION):
     """Yields sat-0's directory in a run with --keep-running, which ends after the second refusal."""
     transfers = "".join(f"{start_s},sat-0,imaging,8000000,\n" for start_s in range(3, 50, 5))
-    scenario = write_scenario(tmp_path, transfers, faults, "duration_s = 50\nmust_drain = false\nspool_bytes = 20000000")
+    settings = "duration_s = 50\nmust_drain = false\nspool_bytes = 20000000"
+    scenario = write_scenario(tmp_path, transfers, faults, settings)
     output = tmp_path / "run"
     with start_emulation(scenario, output, "--warm-up", "0", "--keep-running") as launcher:
         read_until(launcher, " send --socket ")
