@@ -332,11 +332,7 @@ paths:
           description: The nodes. One whose key is revoked is omitted.
           content:
             application/json:
-              schema:
-                type: object
-                properties:
-                  nodes: { type: array, items: { $ref: "#/components/schemas/FleetNode" } }
-                  unreported_satellites: { type: array, items: { type: string }, description: Those that only the command log names. }
+              schema: { type: object, properties: { nodes: { type: array, items: { $ref: "#/components/schemas/FleetNode" } } } }
         default: { $ref: "#/components/responses/Error" }
   /v1/fleet/nodes/{name}:
     parameters:

@@ -28,7 +28,9 @@ std::uint32_t to_unix_seconds(const WallClock& clock, TimePoint time) {
   return time == TimePoint::min() ? 0 : static_cast<std::uint32_t>(clock.to_wall_time(time).time_since_epoch() / 1s);
 }
 
-Bytes encode_table(const FleetSnapshot& snapshot, const WallClock& clock) {
+}  // namespace
+
+Bytes encode_fleet_table(const FleetSnapshot& snapshot, const WallClock& clock) {
   operations::StoredTelemetry stored;
   for (const NodeTelemetry& node : snapshot.nodes) {
     operations::StoredTelemetry::Node& entry = *stored.add_nodes();
@@ -41,24 +43,27 @@ Bytes encode_table(const FleetSnapshot& snapshot, const WallClock& clock) {
   return encode_protobuf(stored);
 }
 
-}  // namespace
-
 FleetTable::FleetTable(OperationsEnvironment environment, const WallClock& wall_clock, TimePoint now)
     : environment_(std::move(environment)), wall_clock_(wall_clock), random_(environment_.seed) {
   environment_.router.add_endpoint(*this);
   // The nodes replace a missing or damaged table.
-  const auto stored = read_whole_file(environment_.file_system, environment_.state_directory + kFileName)
-                          .and_then(parse_protobuf<operations::StoredTelemetry>);
+  if (const auto encoded = read_whole_file(environment_.file_system, environment_.state_directory + kFileName))
+    add_stored_reports(*encoded, now);
+  store_time_.reset();
+}
+
+void FleetTable::add_stored_reports(ByteView encoded, TimePoint now) {
+  const auto stored = parse_protobuf<operations::StoredTelemetry>(encoded);
   if (!stored) return;
   // A clock that was set back must not make the stored reports newer than those to come.
   const auto to_time = [&](std::uint32_t unix_seconds) {
     return std::min(now, wall_clock_.to_time_point(WallTime(std::chrono::seconds(unix_seconds))));
   };
   for (const operations::StoredTelemetry::Node& node : stored->nodes()) {
+    if (entries_.contains(node.name())) continue;
     update_summary(node.name(), node.summary(), to_time(node.summary_time_s()), to_time(node.summary_time_s()));
     update_details(node.name(), node.details(), to_time(node.details_time_s()));
   }
-  store_time_.reset();
 }
 
 void FleetTable::handle_message(const OperationsMessage& message, TimePoint now) {
@@ -230,7 +235,7 @@ void FleetTable::store_table(TimePoint now) {
   environment_.executor.submit_work(
       [this, snapshot = get_snapshot(now), clock = wall_clock_] {
         return replace_file(environment_.file_system, environment_.state_directory + kFileName,
-                            encode_table(snapshot, clock));
+                            encode_fleet_table(snapshot, clock));
       },
       [this](const Result<>& result, TimePoint /*now*/) {
         is_storing_ = false;

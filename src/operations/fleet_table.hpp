@@ -32,9 +32,10 @@ struct FleetSnapshot {
   std::vector<NodeTelemetry> nodes;  ///< Ordered by name.
   TimePoint time;
   std::map<std::string, TenantCounters> tenant_counters;
-  /// The satellites that only the command log names, as after the loss of the state directory. FleetTable adds none.
-  std::vector<std::string> unreported_satellites;
 };
+
+/// Returns a StoredTelemetry.
+Bytes encode_fleet_table(const FleetSnapshot& snapshot, const WallClock& clock);
 
 /// Runs on the node's thread. The table is stored from time to time, so that a satellite that is cut off stays visible,
 /// and can be given commands, after a restart of the ground node.
@@ -50,6 +51,8 @@ class FleetTable final : public OperationsEndpoint {
   void poll(TimePoint now) override;
   [[nodiscard]] OptionalTime get_wake_time() const override;
 
+  /// Adds the nodes of a result of encode_fleet_table() that have no report here. Ignores damaged input.
+  void add_stored_reports(ByteView encoded, TimePoint now);
   /// Returns the bytes to which its share has entitled each tenant since the previous call. Call it periodically.
   std::map<std::string, double> sample_entitlements(TimePoint now);
   /// Omits the nodes whose key is revoked.

@@ -84,12 +84,7 @@ std::string format_links(const Json& links) {
 
 }  // namespace
 
-std::string format_fleet_nodes(const Json& response) {
-  std::string text = format_node_table(response.at("nodes"));
-  for (const Json& name : response.value("unreported_satellites", Json::array()))
-    text += fmt::format("STALE {}: this ground node has no report of it\n", mask_control_characters(name));
-  return text;
-}
+std::string format_fleet_nodes(const Json& response) { return format_node_table(response.at("nodes")); }
 
 std::string format_fleet_node(const Json& node) {
   std::string text = format_node_table(Json::array({node}));

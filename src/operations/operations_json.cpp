@@ -239,9 +239,6 @@ std::string encode_fleet_nodes(const FleetSnapshot& snapshot, bool has_details) 
       add_node_summary(json, node, snapshot.time);
       if (has_details) add_node_details(json, node, names);
     });
-    json.add_array("unreported_satellites", [&] {
-      for (const std::string& name : snapshot.unreported_satellites) json.add_text("", name);
-    });
   });
 }
 

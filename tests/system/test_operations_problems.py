@@ -13,6 +13,7 @@ from browser import Browser
 from fleet_operator import Operator
 from local_fleet import TENANT, LocalFleet, run_crossflow, wait_until
 from operations_page import serve_page, submit_command
+from test_telemetry import replace_ground_node
 
 # The server records the next command, but the page never sees its response.
 LOSE_NEXT_RESPONSE = """const fetchOriginal = fetch;
@@ -141,6 +142,15 @@ def test_retry_after_a_lost_response_runs_once(fleet: LocalFleet, browser: Brows
 
         submit_command(browser, "logs", node="source")
         wait_until(lambda: len(source.read_log_events("command_started")) == 2)
+
+
+def test_page_of_a_replaced_ground_node_names_a_silent_satellite(fleet: LocalFleet, browser: Browser) -> None:
+    fleet.add_chain()
+    with open_page(fleet, browser):
+        replace_ground_node(fleet, "source")
+        browser.driver.refresh()
+        wait_until(lambda: "No telemetry" in read_problems(browser), 30)
+        assert "source" in browser.get_text("problems")
 
 
 def test_rollout_names_the_late_node(fleet: LocalFleet, browser: Browser) -> None:

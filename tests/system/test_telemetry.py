@@ -95,23 +95,34 @@ def test_status_answers_from_the_ledger_without_the_satellite(fleet: LocalFleet)
     assert json.loads(replacement.run_client("status", "--json", "order").stdout)["state"] == "acknowledged"
 
 
-@pytest.mark.parametrize(
-    "name",
-    ["source", pytest.param("station", marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="unlogged"))],
-)
-def test_replaced_ground_node_reports_a_silent_node_as_stale(fleet: LocalFleet, name: str) -> None:
-    fleet.add_chain()
-    fleet.start_nodes()
-    operator = Operator(fleet)
-    wait_until(lambda: len(operator.run_json("status")["nodes"]) == 3)
-    operator.run_command("logs", "source")  # The command log now names the satellite.
-    assert "no report" not in operator.run_command("status").stdout
-    for node in fleet.nodes[name], operator.ground:
+def replace_ground_node(fleet: LocalFleet, silent_name: str) -> None:
+    """Stops the node `silent_name`, and restarts the ground node without its state directory."""
+    path, ground = fleet.store_directory / ".crossflow/commands/telemetry.1/ground", fleet.nodes["ground"]
+    wait_until(lambda: path.exists() and all(name.encode() in path.read_bytes() for name in fleet.nodes))
+    for node in fleet.nodes[silent_name], ground:
         node.stop()
     shutil.rmtree(fleet.directory / "ground")
-    operator.ground.start()
-    operator.run_command("commands")  # The node reads the log.
-    assert f"STALE {name}" in operator.run_command("status").stdout
+    ground.start()
+
+
+def test_ground_node_does_not_report_another_region_as_stale(fleet: LocalFleet) -> None:
+    fleet.add_chain()
+    other = fleet.add_node("other", "ground")
+    fleet.start_nodes()
+    Operator(fleet).wait_for_nodes("source")
+    Operator(fleet).run_command("logs", "source")  # The command log now names the satellite.
+    Operator(fleet, "other").run_command("commands")  # The node reads the log.
+    assert 'instance="source"' not in other.send_request("GET", "/metrics/fleet").text
+
+
+@pytest.mark.parametrize("name", ["source", "station", "other"])
+def test_replaced_ground_node_reports_a_silent_node_as_stale(fleet: LocalFleet, name: str) -> None:
+    fleet.add_chain()
+    link_nodes(fleet.nodes["station"], fleet.add_node("other", "ground"), 200)
+    fleet.start_nodes()
+    operator = Operator(fleet)
+    replace_ground_node(fleet, name)
+    wait_until(lambda: re.search(f"(?m)^{name} .*STALE", operator.run_command("status").stdout), 30)
     metrics = operator.ground.send_request("GET", "/metrics/fleet").text
     assert f'crossflow_telemetry_is_stale{{instance="{name}"}} 1' in metrics
     run_crossflow("keys", "revoke", name, "--keys", fleet.directory / "keys", "-s", operator.ground.socket_path)

@@ -10,7 +10,6 @@ using enum StatisticKind;
 using telemetry::Summary;
 
 constexpr const char* kReportedDescription = "The node's metric of this name, from its latest telemetry.";
-constexpr const char* kStaleDescription = "1 if the node's telemetry is overdue.";
 
 /// Adds samples that have the same labels.
 struct SampleWriter {
@@ -70,7 +69,7 @@ void add_node_samples(const SampleWriter& writer, const NodeTelemetry& node, Tim
       .add_sample("info", Gauge, 1);
   writer.add_sample("telemetry_age_seconds", Gauge, to_seconds(now - node.summary_time),
                     "Age of the node's latest telemetry.");
-  writer.add_sample("telemetry_is_stale", Gauge, is_stale, kStaleDescription);
+  writer.add_sample("telemetry_is_stale", Gauge, is_stale, "1 if the node's telemetry is overdue.");
   if (role == Role::Ground) {
     writer.add_sample("receiver_is_store_down", Gauge, summary.is_store_down());
   } else {
@@ -97,8 +96,6 @@ std::string format_fleet_metrics(const FleetSnapshot& snapshot) {
   MetricCollector collector;
   for (const NodeTelemetry& node : snapshot.nodes)
     add_node_samples({collector, {{"instance", node.name}}}, node, snapshot.time);
-  for (const std::string& name : snapshot.unreported_satellites)
-    SampleWriter{collector, {{"instance", name}}}.add_sample("telemetry_is_stale", Gauge, 1, kStaleDescription);
   for (const auto& [tenant, counters] : snapshot.tenant_counters) {
     const SampleWriter writer{collector, {{"tenant", tenant}}};
     writer.add_sample("tenant_entitled_bytes", Counter, counters.entitled_bytes, "The integral of the tenant's share.");

@@ -11,6 +11,7 @@
 #include "daemon/ground/maintenance_scheduler.hpp"
 #include "daemon/ground/policy_publisher.hpp"
 #include "daemon/ground/store_caller.hpp"
+#include "daemon/ground/telemetry_backup.hpp"
 #include "daemon/http/request_parameters.hpp"
 #include "daemon/process/fleet_routes.hpp"
 #include "daemon/process/metrics.hpp"
@@ -84,6 +85,8 @@ struct GroundOperations::State {
   FleetTable table{environment, wall_clock, TimePoint::clock::now()};
   const StoreAccess access_store = std::bind_front(access_present_store, std::ref(stores.get_store()));
   PolicyPublisher policy_publisher{agent, access_store, store_caller, tasks, environment.executor};
+  TelemetryBackup telemetry_backup{table, access_store, environment.executor,
+                                   environment.credentials.get_identity().name};
   CommandQueue queue{environment, access_store, std::bind_front(cancel_in_ledger, std::ref(stores)), wall_clock};
   std::set<std::uint64_t> unrecorded_ids;  // The submitted commands that may lack a history event.
   bool is_recording_event = false;
@@ -121,14 +124,7 @@ struct GroundOperations::State {
   }
 
   Result<FleetSnapshot> get_snapshot() {
-    return tasks.await_result<FleetSnapshot>([this](TimePoint now) {
-      FleetSnapshot snapshot = table.get_snapshot(now);
-      for (const operations::CommandTarget& target : queue.list_targets()) {
-        if (!std::ranges::binary_search(snapshot.nodes, target.name(), {}, &NodeTelemetry::name))
-          snapshot.unreported_satellites.push_back(target.name());
-      }
-      return snapshot;
-    });
+    return tasks.await_result<FleetSnapshot>([this](TimePoint now) { return table.get_snapshot(now); });
   }
   Result<CommandRecord> get_record(std::uint64_t id) {
     return tasks.await_result<CommandRecord>([&](TimePoint /*now*/) { return queue.get_command(id); });
@@ -377,6 +373,7 @@ void GroundOperations::refresh_state() {
   state_->queue.update_targets(snapshot);
   state_->record_late_confirmation();
   state_->policy_publisher.poll(snapshot.time);
+  state_->telemetry_backup.poll(snapshot, state_->wall_clock);
   state_->maintenance.poll(snapshot);
 }
 
