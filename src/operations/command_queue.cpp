@@ -15,6 +15,8 @@ constexpr std::size_t kMaxRouteRequestBytes = 4 << 10;
 constexpr std::size_t kMaxPendingCount = 50'000;
 constexpr std::size_t kMaxPendingCountPerNode = 256;
 constexpr std::size_t kMaxChunkReadCount = 256;
+/// The copies of a chunk request arrive within this time.
+constexpr Duration kMaxRequestCopyDelay = 1s;
 
 WallTime to_wall_time(std::uint64_t unix_time_ms) { return WallTime(std::chrono::milliseconds(unix_time_ms)); }
 
@@ -346,6 +348,7 @@ void CommandQueue::handle_chunk_request(const OperationsMessage& message, TimePo
   record->uploaded_bytes = request.offset();
   *find_transmission(*record) = {record->command.id, now, now + kMaxTimeout, {kMaxTimeout, kMaxTimeout}};
   if (chunk_read_count_ == kMaxChunkReadCount || (request.server_id() != 0 && request.server_id() != own_id)) return;
+  if (!record_chunk_request({request.command_id(), request.offset(), message.route.arrival_ports.back(), now})) return;
   ++chunk_read_count_;
   environment_.executor.submit_work(
       [this, upload = body.upload_file(), request] {
@@ -355,6 +358,17 @@ void CommandQueue::handle_chunk_request(const OperationsMessage& message, TimePo
         --chunk_read_count_;
         contents ? send_chunk(*contents, completion_time) : fetch_contents(id, message);
       });
+}
+
+bool CommandQueue::record_chunk_request(const ServedRequest& request) {
+  const auto is_original = [&](const ServedRequest& served) {
+    return served.command_id == request.command_id && served.offset == request.offset &&
+           served.arrival_port != request.arrival_port && request.time < served.time + kMaxRequestCopyDelay;
+  };
+  if (std::ranges::any_of(served_requests_, is_original)) return false;
+  if (served_requests_.size() == kMaxChunkReadCount) served_requests_.pop_front();
+  served_requests_.push_back(request);
+  return true;
 }
 
 void CommandQueue::fetch_contents(std::uint64_t id, const OperationsMessage& request) {

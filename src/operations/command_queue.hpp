@@ -71,6 +71,13 @@ class CommandQueue final : public OperationsEndpoint {
     OptionalTime wake_time;  // Its key in `wake_times_`.
   };
 
+  struct ServedRequest {
+    std::uint64_t command_id = 0;
+    std::uint64_t offset = 0;
+    PortIndex arrival_port = 0;
+    TimePoint time;
+  };
+
   [[nodiscard]] Result<> check_new_record(const CommandRecord& record, std::size_t earlier_count, TimePoint now) const;
   [[nodiscard]] const CommandRecord* find_repeated_record(const VerifiedCommand& command) const;
   [[nodiscard]] operations::Acceptance make_acceptance(const commands::Command& command, TimePoint now) const;
@@ -86,6 +93,8 @@ class CommandQueue final : public OperationsEndpoint {
   void send_inquiries(const NodeRoute& route, TimePoint now);
   void handle_reply(const OperationsMessage& message, TimePoint now);
   void handle_chunk_request(const OperationsMessage& message, TimePoint now);
+  /// Returns false for the copy of a request that a second ground node has relayed, through another station.
+  bool record_chunk_request(const ServedRequest& request);
   [[nodiscard]] Transmission* find_transmission(const CommandRecord& record);
   void fetch_contents(std::uint64_t id, const OperationsMessage& request);
   void set_wake_time(const std::string& node_name, OptionalTime time);
@@ -103,6 +112,7 @@ class CommandQueue final : public OperationsEndpoint {
   std::map<std::string, Destination> destinations_;
   std::set<std::pair<TimePoint, std::string>> wake_times_;
   std::size_t chunk_read_count_ = 0;
+  std::deque<ServedRequest> served_requests_;  // Oldest first.
   bool is_fetching_contents_ = false;
   Random random_{environment_.seed};
   CancellationRecorder cancellations_;  // The table's constructor adds commands to it.

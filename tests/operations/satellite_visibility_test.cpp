@@ -50,6 +50,30 @@ INSTANTIATE_TEST_SUITE_P(MissingLinks, GroundRelayElectionTest,
                          testing::ValuesIn(std::vector<GroundRelayElectionTest::ParamType>{
                              {}, {{2, 4}}, {{2, 4}, {3, 4}}}));
 
+TEST(PartialBackhaulTest, ChunkRequestWithTwoRelaysIsAnsweredOnce) {
+  struct ChunkCounter final : OperationsEndpoint {
+    void handle_message(const OperationsMessage& message, TimePoint /*now*/) override {
+      if (message.topic == OperationsTopic::Chunk) byte_count += message.payload.size();
+    }
+    std::size_t byte_count = 0;
+  } chunks;
+  OperatedFleet fleet(1, 3, 3);
+  for (const NodeId station : {1, 2, 3}) {
+    for (const NodeId ground : {4, 5, 6}) fleet.processes[station]->router.set_ground_peer_id(ground, ground);
+    fleet.mesh.disconnect_nodes(station, 7 - station);
+  }
+  fleet.mesh.connect_nodes(0, 1, 100);
+  fleet.update_routes();
+  fleet.selected_ground_id = 6;
+  for (const NodeId relay : {4, 5}) fleet.processes[relay]->reaches_store = false;  // So they serve no chunk.
+  fleet.processes[0]->router.add_endpoint(chunks);
+  fleet.run_for(30s);
+  const Bytes contents(1'000'000);
+  const std::uint64_t id = fleet.submit_ordered_command(fleet.make_upload(0, contents)).value();
+  ASSERT_EQ(fleet.wait_for_command(id, 20s), CommandState::Succeeded);
+  EXPECT_LT(chunks.byte_count, 1.3 * contents.size());
+}
+
 TEST(PartialBackhaulTest, StationAnnouncesItsGroundNodesToASessionWhoseFeaturesArriveLate) {
   struct Transport final : FleetTransport {
     bool send_fleet_message(PortIndex port, Bytes /*message*/, TimePoint /*now*/) override {
