@@ -18,6 +18,8 @@ constexpr unsigned kMaxProbeCount = 30;
 /// A deletion waits for its guard until it has arrived for this long and this often, so a lost contact does not count.
 constexpr Duration kGuardTimeout = 5s;
 constexpr unsigned kMinUnguardedMessageCount = 4;
+/// Exceeds the number of unfinished commands of one satellite.
+constexpr std::size_t kMaxGuardWaitCount = 1024;
 
 /// A release without sequence numbers did not record which entries are uploads.
 bool may_be_unrecorded_upload(const commands::Journal::Entry& entry) {
@@ -86,11 +88,12 @@ void CommandRunner::handle_message(const OperationsMessage& message, TimePoint n
 
 bool CommandRunner::wait_for_guard(std::uint64_t command_id, TimePoint now) {
   if (!active_copy_ids_.empty()) {
-    guard_wait_ = {};
+    guard_waits_.clear();
     return true;
   }
-  if (guard_wait_.command_id != command_id) guard_wait_ = {command_id, now};
-  return ++guard_wait_.message_count < kMinUnguardedMessageCount || now < guard_wait_.start_time + kGuardTimeout;
+  if (guard_waits_.size() > kMaxGuardWaitCount) guard_waits_.clear();
+  GuardWait& wait = guard_waits_.try_emplace(command_id, GuardWait{now}).first->second;
+  return ++wait.message_count < kMinUnguardedMessageCount || now < wait.start_time + kGuardTimeout;
 }
 
 void CommandRunner::admit_attempt(CommandAttempt attempt) {

@@ -1,6 +1,7 @@
 // Verifies a satellite's commands, and lets each take effect once (docs/operations.md).
 #pragma once
 
+#include <map>
 #include <set>
 
 #include "commands/command_journal.hpp"
@@ -76,10 +77,10 @@ class CommandRunner final : public OperationsEndpoint {
   std::set<std::uint64_t> active_ids_;
   std::set<std::uint64_t> active_copy_ids_;  // Those of `active_ids_` that pass is_recovery_copy().
   struct GuardWait {
-    std::uint64_t command_id = 0;
     TimePoint start_time;
     unsigned message_count = 0;
-  } guard_wait_;
+  };
+  std::map<std::uint64_t, GuardWait> guard_waits_;  // By command ID.
   OptionalTime probe_time_ = TimePoint::min();
   unsigned probe_count_ = 0;  // Since an attempt was last interrupted.
   // These three wait until the journal is durable.

@@ -182,6 +182,12 @@ TEST_F(DeletionGuardTest, UnguardedDeletionStartsOnlyAfterTheRunningCopyAndItsTi
   EXPECT_EQ(callbacks.size(), 1);
   send_copies(deletion, 6, 1s);
   EXPECT_EQ(callbacks.size(), 2);
+  // The copies of two deletions alternate.
+  for (int index = 0; index < 14; ++index) {
+    deletion.set_nonce(2 + index % 2);
+    send_copies(deletion, 1, 1s);
+  }
+  EXPECT_EQ(callbacks.size(), 4);
 }
 
 TEST_F(DeletionGuardTest, OutcomeWithoutAReplyCountsTowardTheFinishedBytes) {

@@ -144,6 +144,21 @@ def test_guarded_deletion_blocks_no_command_of_an_earlier_ground_node(fleet: Loc
     assert get_state(fleet) == "conflict"
 
 
+@pytest.mark.skipif(not UNGUARDED_BINARY.exists(), reason="run scripts/build-released.sh")
+def test_unguarded_deletion_does_not_claim_to_keep_a_cancelled_file(fleet: LocalFleet) -> None:
+    operator = start_fleet_with_conflict(fleet)
+    operator.run_command("resend", ORDER, "--node", "source")
+    fleet.nodes["station"].stop()
+    source = fleet.nodes["source"]
+    source.send_files("--file-id", "unrelated", "-", input="contents")
+    source.run_client("cancel", f"{TENANT}/unrelated")
+    deletion_id = operator.queue_command("cancel", f"{TENANT}/unrelated", "--node", "source")
+    operator.ground.stop()
+    operator.ground.binary = UNGUARDED_BINARY
+    fleet.start_nodes()
+    assert "cancelled" in operator.run_command("result", deletion_id).stdout
+
+
 def test_product_cancellation_keeps_the_resent_copy(fleet: LocalFleet) -> None:
     operator = start_fleet_with_conflict(fleet, "--product", "orbit")
     source = fleet.nodes["source"]

@@ -42,7 +42,8 @@ Result<> check_change(Spool& spool, const CommandAttempt& attempt, const command
                       const TransferStatus& status) {
   const auto& [tenant, file_id] = status.key;
   if (is_cancellation(attempt.command.body)) {
-    // The guard might have refused this deletion for a file in any state, such as a resent copy in a product.
+    if (status.state == TransferState::Cancelled || status.state == TransferState::Acknowledged) return {};
+    // The guard might have refused this deletion for any unfinished file, such as a resent copy in a product.
     if (attempt.command.body.needs_deletion_guard() && !attempt.is_guarded)
       return check_ordered_deletion(attempt, fmt::format("{}/{}", tenant, file_id));
     // Only a transfer that cannot be delivered can be the source of a recovery.
