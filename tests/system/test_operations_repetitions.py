@@ -46,3 +46,13 @@ def test_retried_pause_takes_effect_once(fleet, browser, has_later_command):
         wait_for_commands(operator)
         state = source.send_request("GET", f"/v1/transfers/{TENANT}/order").json["state"]
         assert state == ("queued" if has_later_command else "paused")
+
+
+def test_setting_after_a_lost_response_and_another_setting_takes_effect(fleet, browser):
+    fleet.add_chain()
+    with open_page(fleet, browser) as operator:
+        browser.run_script(LOSE_NEXT_RESPONSE)
+        for level in "debug", "info", "debug":
+            submit_command(browser, "set", node="source", settings=f"log.level={level}")
+            wait_for_commands(operator)
+    assert "debug" in (fleet.directory / "source/settings.toml").read_text()

@@ -15,8 +15,7 @@ const CONFIRMATIONS = new Map([
   ],
   ['set', (fields) => `Restart the node on ${fields.node} with these settings?\n\n${fields.settings}`],
 ]);
-// After another of these for the same file, a repeated command is a new command and no retry.
-const REVERSIBLE_ACTIONS = ['pause', 'resume', 'priority'];
+const REVERSIBLE_FILE_ACTIONS = ['pause', 'resume', 'priority'];
 const COMMAND_KEY_PREFIX = 'command:';
 const LEDGER_NOTES = new Map([
   ['cancelled', 'The ledger has cancelled this ID, so no satellite can deliver it'],
@@ -37,12 +36,17 @@ async function fetchCommands() {
   }
 }
 
-function removeSupersededKeys(currentStorageKey, { tenant, file_id: fileId }) {
+// After another command for the same resource, a repeated command is a new command and no retry.
+function getChangedResource(action, fields) {
+  if (action === 'set') return JSON.stringify([fields.node]);
+  return REVERSIBLE_FILE_ACTIONS.includes(action) ? JSON.stringify([fields.tenant, fields.file_id]) : null;
+}
+
+function removeSupersededKeys(currentStorageKey, resource) {
   for (const storageKey of Object.keys(sessionStorage)) {
     if (!storageKey.startsWith(COMMAND_KEY_PREFIX) || storageKey === currentStorageKey) continue;
     const [action, fields] = JSON.parse(storageKey.slice(COMMAND_KEY_PREFIX.length));
-    if (REVERSIBLE_ACTIONS.includes(action) && fields.tenant === tenant && fields.file_id === fileId)
-      sessionStorage.removeItem(storageKey);
+    if (getChangedResource(action, fields) === resource) sessionStorage.removeItem(storageKey);
   }
 }
 
@@ -51,7 +55,8 @@ async function submitCommand(action, fields, file) {
   const storageKey = COMMAND_KEY_PREFIX + JSON.stringify([action, fields]);
   const drawKey = () => crypto.getRandomValues(new BigUint64Array(2)).join('-');
   const key = sessionStorage.getItem(storageKey) ?? drawKey();
-  if (REVERSIBLE_ACTIONS.includes(action)) removeSupersededKeys(storageKey, fields);
+  const resource = getChangedResource(action, fields);
+  if (resource) removeSupersededKeys(storageKey, resource);
   sessionStorage.setItem(storageKey, key);
   const unconfirmedKey = `unconfirmed:${key}`;
   const unconfirmedId = sessionStorage.getItem(unconfirmedKey);
