@@ -11,6 +11,7 @@ import pytest
 
 from fleet_operator import Operator, configure_commanded_fleet, start_commanded_fleet
 from local_fleet import TENANT, LocalFleet, Node, run_crossflow, wait_until
+from unix_users import needs_mounts
 from watching import list_transfers
 
 ORDER = f"{TENANT}/order"
@@ -168,6 +169,35 @@ def test_change_is_rolled_back_if_a_volume_hangs_during_its_trial(fleet: LocalFl
     wait_until(lambda: len(source.read_log_events("node_started")) == 2)
     with block_watched_read(source, path):
         operator.run_command("result", command_id, "--timeout", "35", exit_code=1)
+
+
+def test_reload_during_a_trial_outlasts_the_rollback(fleet: LocalFleet) -> None:
+    source = fleet.add_chain()
+    fleet.start_nodes()
+    operator = Operator(fleet)
+    operator.wait_for_nodes("source")
+    command_id = operator.queue_command("set", "source", "mtu=1200", "--rollback-after", "10")
+    wait_until(lambda: len(source.read_log_events("node_started")) == 2)
+    source.settings["transmit_start"] = 4e9
+    assert source.reload().status == 200
+    operator.run_command("result", command_id, "--timeout", "35", exit_code=1)
+    source.send_files("--file-id", "order", "-", input="x")
+    assert source.send_request("GET", f"/v1/transfers/{ORDER}").json["wait_reason"] == "transmit_start"
+
+
+@needs_mounts
+def test_key_is_rotated_on_a_full_state_volume(fleet: LocalFleet) -> None:
+    configure_commanded_fleet(fleet)
+    directory = fleet.directory / "source"
+    directory.mkdir(exist_ok=True)
+    subprocess.run(["mount", "-t", "tmpfs", "-o", "size=64m,mode=700", "none", directory], check=True)
+    try:
+        operator = start_commanded_fleet(fleet)
+        fleet.nodes["source"].send_files("-", input="x")
+        subprocess.run(["cp", "/dev/zero", directory / "filler"])
+        operator.run_command("rotate-key", "source", "--timeout", "25")
+    finally:
+        subprocess.run(["umount", "--lazy", directory], check=True)
 
 
 def test_repeated_send_omits_an_older_file_of_a_moved_directory(fleet: LocalFleet) -> None:

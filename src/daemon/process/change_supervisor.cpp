@@ -87,6 +87,20 @@ Result<NodeConfiguration> ChangeSupervisor::load_configuration() const {
   return load_node_configuration(configuration_.path, driver_, format_overrides(overrides_));
 }
 
+Result<> ChangeSupervisor::reload_pending_change() {
+  const std::scoped_lock lock(mutex_);
+  if (!change_) return {};
+  ASSIGN_OR_RETURN(const NodeConfiguration changed,
+                   load_node_configuration(configuration_.path, driver_, format_overrides(change_->overrides)));
+  if (changed.node.ports.size() != change_->configuration.node.ports.size()) {
+    return make_error(ErrorCode::InvalidArgument, "{}: the ports have changed; restart the node",
+                      changed.path.string());
+  }
+  change_->configuration.node.contacts = changed.node.contacts;
+  change_->configuration.node.transmit_start = changed.node.transmit_start;
+  return {};
+}
+
 Result<> ChangeSupervisor::request_settings_change(std::uint64_t command_id, const SettingOverrides& changes,
                                                    Duration timeout) {
   const std::scoped_lock lock(mutex_);

@@ -26,6 +26,8 @@ class ChangeSupervisor {
   [[nodiscard]] Result<> get_status() const;
   /// Reads the configuration file with the overrides in effect.
   [[nodiscard]] Result<NodeConfiguration> load_configuration() const;
+  /// Reads the keys that a reload applies into the other configuration of a pending change, so that they outlast it.
+  Result<> reload_pending_change();
 
   /// An empty value in `changes` removes the override of its key.
   Result<> request_settings_change(std::uint64_t command_id, const SettingOverrides& changes, Duration timeout);

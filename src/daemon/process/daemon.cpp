@@ -253,6 +253,7 @@ class Daemon {
       return make_error(ErrorCode::InvalidArgument, "{}: the ports have changed; restart the node",
                         changed.path.string());
     }
+    RETURN_IF_ERROR(change_supervisor_.reload_pending_change());
     RETURN_IF_ERROR(tasks_.await_result<void>([&](TimePoint now) {
       configuration_.node.contacts = changed.node.contacts;
       configuration_.node.transmit_start = changed.node.transmit_start;

@@ -177,7 +177,8 @@ std::optional<Result<std::string>> run_command_action(const CommandResources& re
     case Command::kInstallCertificate: {
       // The old key is revoked after a success, so that must wait for the second copy of the new one.
       auto result = advance_change(resources.change_supervisor, attempt);
-      return result && *result && !replicate_rotated_key(resources.configuration) ? std::nullopt : result;
+      const auto replicate_key = [&] { return replicate_rotated_key(resources.configuration); };
+      return result && *result && !resources.spool.run_with_reserve(replicate_key) ? std::nullopt : result;
     }
     case Command::kChangeSettings:
       return advance_change(resources.change_supervisor, attempt);
