@@ -6,6 +6,6 @@
 
 **Fix.** The general terms of such a tenant have a spool quota of 0.
 
-**Cost.** A fleet that relied on the admission needs a general entry. A published weight does not lift that quota, but `--spool-quota` does.
+**Cost.** A fleet that relied on the admission needs a general entry. Since [bug 1267](bug-1267-domain-setting-inherits-a-zero-quota.md), a fleet-wide setting also admits the tenant.
 
 **Test.** `test_configured_domain_entry_admits_its_tenant_only_in_its_domain`.

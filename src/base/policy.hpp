@@ -23,6 +23,8 @@ struct TenantPolicy {
   TenantTerms fleet_terms;
   /// Replaces `fleet_terms` for the flows that start in the named domain.
   std::map<std::string, TenantTerms, std::less<>> domain_terms;
+  /// The tenant has no general entry or setting, so the quota in `fleet_terms` is 0, and no domain inherits it.
+  bool is_domain_only = false;
 
   [[nodiscard]] const TenantTerms& get_terms(std::string_view domain) const {
     const auto entry = domain_terms.find(domain);

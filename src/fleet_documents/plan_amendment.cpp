@@ -82,7 +82,16 @@ Result<SignedPlan> sign_amendment(const Credentials& signer, const FleetPlan& pl
   std::vector<PlannedLink> links = renumber_links(plan, current.node_names);
   std::vector<PlannedLink> added = subtract_links(links, current.links);
   std::vector<PlannedLink> removed = subtract_links(current.links, links);
-  std::erase_if(removed, [&](const PlannedLink& link) { return WallTime(link.end_ms * 1ms) < now; });
+  // A node refuses a plan for a terminal that it lacks, even if that link has ended.
+  std::vector<PortIndex> max_ports(current.node_names.size());
+  for (const PlannedLink& link : links) {
+    for (const PlannedLink::End& end : link.ends)
+      max_ports[end.node_index] = std::max(max_ports[end.node_index], end.port);
+  }
+  const auto has_valid_port = [&](const PlannedLink::End& end) { return end.port <= max_ports[end.node_index]; };
+  std::erase_if(removed, [&](const PlannedLink& link) {
+    return WallTime(link.end_ms * 1ms) < now && std::ranges::all_of(link.ends, has_valid_port);
+  });
 
   current.links.insert(current.links.end(), added.begin(), added.end());
   RETURN_IF_ERROR(validate_plan(current));  // The limits also apply to the names and links that stay in place.

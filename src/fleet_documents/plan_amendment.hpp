@@ -28,7 +28,8 @@ Result<VerifiedPlanChunk> verify_plan_chunk(const SignatureVerifier& verifier, B
 
 /// Signs `plan` as an amendment of the plan that `current_chunks` make up, or else whole. An amendment needs complete
 /// chunks of the same signer, must at least halve the bytes to send, and may at most double the bytes to store. It
-/// leaves the links that have ended before `now` in place. The result has only the new chunks.
+/// leaves the links that have ended before `now` in place, unless their terminals exceed those of `plan`. The result
+/// has only the new chunks.
 Result<SignedPlan> sign_plan_change(const Credentials& signer, const FleetPlan& plan, std::uint64_t version,
                                     std::span<const Bytes> current_chunks, WallTime now);
 

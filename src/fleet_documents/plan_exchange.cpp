@@ -15,6 +15,12 @@ constexpr Duration kMinInventoryInterval = 100ms;
 constexpr Rate kMaxInventoryRate = Rate::from_bytes_per_second(2000);
 constexpr TimePoint kImmediately = TimePoint::min();
 
+template <typename Value>
+std::optional<std::string> find_disk_error(const Result<Value>& result) {
+  if (result || (result.error().code != ErrorCode::NoSpace && result.error().code != ErrorCode::Io)) return {};
+  return "the node cannot store the newest plan, and keeps its previous contacts: " + result.error().message;
+}
+
 }  // namespace
 
 template <typename Work, typename Completion>
@@ -78,7 +84,10 @@ void PlanExchange::handle_chunk(ByteView document) {
   ++unstored_chunk_count_;
   submit_store_work(
       [this, bytes = to_bytes(document)] { return ignore_error(ErrorCode::Conflict, store_.add_chunk(bytes)); },
-      [this](const Result<>&, TimePoint) { --unstored_chunk_count_; });
+      [this](const Result<>& result, TimePoint) {
+        --unstored_chunk_count_;
+        disk_error_ = find_disk_error(result);
+      });
 }
 
 void PlanExchange::handle_revocation() {
@@ -156,6 +165,7 @@ void PlanExchange::activate_complete_plan(TimePoint now) {
   submit_store_work([this] { return store_.activate_plan(); },
                     [this](Result<ActivePlan> active, TimePoint completion_time) {
                       is_activating_ = false;
+                      disk_error_ = find_disk_error(active);
                       if (active) set_active_plan(std::move(*active));
                       if (!active && active.error().code == ErrorCode::Conflict) {
                         refusal_ = active.error().message;

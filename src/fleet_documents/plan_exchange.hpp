@@ -40,8 +40,8 @@ class PlanExchange {
   std::optional<std::vector<PlannedContact>> poll(TimePoint now);
   [[nodiscard]] OptionalTime get_wake_time() const { return wake_time_; }
   [[nodiscard]] PlanStatus get_status() const;
-  /// Returns why the node does not use the newest complete plan, which it still forwards.
-  [[nodiscard]] const std::optional<std::string>& get_refusal() const { return refusal_; }
+  /// Returns why the node cannot store the newest plan, or does not use a complete one, which it still forwards.
+  [[nodiscard]] const std::optional<std::string>& get_refusal() const { return disk_error_ ? disk_error_ : refusal_; }
 
  private:
   struct ChunkRequest {
@@ -85,6 +85,7 @@ class PlanExchange {
   OptionalTime activation_time_;  // Set while the inventory is a complete plan that is not active.
   OptionalTime wake_time_;
   std::optional<std::string> refusal_;
+  std::optional<std::string> disk_error_;  // Of the latest chunk or activation.
   PlanId active_plan_;
   std::uint64_t min_plan_version_ = 0;
   std::size_t contact_count_ = 0;

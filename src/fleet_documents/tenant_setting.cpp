@@ -1,7 +1,5 @@
 #include "fleet_documents/tenant_setting.hpp"
 
-#include <set>
-
 #include "storage/naming/names.hpp"
 
 namespace crossflow {
@@ -50,12 +48,13 @@ Result<> validate_setting(const TenantSetting& setting) {
 }
 
 FleetPolicy apply_settings(FleetPolicy policy, std::span<const TenantSetting> settings) {
-  std::set<std::string> domain_only_tenants;
+  for (auto& [name, tenant] : policy) {
+    if (tenant.is_domain_only) tenant.fleet_terms.spool_quota_bytes.reset();
+  }
   for (const auto& [key, value] : settings) {
     if (!value) continue;
-    if (!policy.contains(key.tenant)) domain_only_tenants.insert(key.tenant);
-    if (key.domain.empty()) domain_only_tenants.erase(key.tenant);
-    TenantPolicy& tenant = policy[key.tenant];
+    TenantPolicy& tenant = policy.try_emplace(key.tenant, TenantPolicy{.is_domain_only = true}).first->second;
+    if (key.domain.empty()) tenant.is_domain_only = false;
     TenantTerms& terms = key.domain.empty()
                              ? tenant.fleet_terms
                              : tenant.domain_terms.try_emplace(key.domain, tenant.fleet_terms).first->second;
@@ -68,7 +67,9 @@ FleetPolicy apply_settings(FleetPolicy policy, std::span<const TenantSetting> se
     }
   }
   // A domain's setting must not admit a tenant to the other domains.
-  for (const std::string& name : domain_only_tenants) policy.at(name).fleet_terms.spool_quota_bytes = 0;
+  for (auto& [name, tenant] : policy) {
+    if (tenant.is_domain_only) tenant.fleet_terms.spool_quota_bytes = 0;
+  }
   return policy;
 }
 

@@ -371,7 +371,11 @@ Result<> show_plan(const FleetOptions& options) {
   // After the revocation of the active plan's signer, the node can hold an older plan that it does not use.
   const bool is_obsolete = !newest.is_null() && !active.is_null() && newest.at("version") < active.at("version") &&
                            report.at("stored_chunk_count") == newest.at("chunk_count");
-  if (!newest.is_null() && newest != active && !is_obsolete) {
+  if (newest.is_null() || newest == active || is_obsolete) return {};
+  if (report.at("stored_chunk_count") == newest.at("chunk_count")) {
+    fmt::print("Plan {} is complete, but not in use; if that lasts, see the node's faults\n",
+               format_cell(newest.at("version")));
+  } else {
     fmt::print("Plan {} is arriving: {} of {} chunks\n", format_cell(newest.at("version")),
                format_cell(report.at("stored_chunk_count")), format_cell(newest.at("chunk_count")));
   }

@@ -4,13 +4,16 @@ import fcntl
 import json
 import shutil
 import signal
+import subprocess
 import time
 
 import pytest
 from api_proxy import intercept_requests
 from local_fleet import TENANT, create_fleet, link_nodes, run_crossflow, wait_until
+from unix_users import needs_mounts
 
 LINKS_HEADER = "start_s,end_s,node_a,terminal_a,node_b,terminal_b,rate_mbps\n"
+PAST_EPOCH = time.strftime("%Y-%m-%dT%H:%M:%SZ", time.gmtime(time.time() - 60))
 
 
 @pytest.fixture
@@ -102,6 +105,21 @@ def test_configured_domain_entry_admits_its_tenant_only_in_its_domain(fleet):
     source.start()
     for tenant, exit_code in ("radar", 3), ("local", 0), ("weather", 0):
         source.run_client("send", "--tenant", tenant, "--assume-finished", "-", input="x" * 1000, exit_code=exit_code)
+
+
+def test_domain_setting_inherits_only_a_stated_quota(fleet):
+    source = fleet.nodes["source"]
+    source.stop()
+    source.settings["tenants"] += [
+        {"name": "radar", "domain": "polar"},
+        {"name": "weather", "domain": "polar"},
+        {"name": "weather", "spool_quota_bytes": 0},
+    ]
+    source.start()
+    for tenant, exit_code in ("radar", 0), ("weather", 3):
+        publish_change(fleet, "policy", "set", tenant, "--domain", "default", "--weight", "2")
+        wait_for_policy(fleet)
+        source.run_client("send", "--tenant", tenant, "--assume-finished", "-", input="x", exit_code=exit_code)
 
 
 def test_setting_reaches_a_node_that_was_down_and_survives_its_crash(fleet):
@@ -265,6 +283,56 @@ def test_plan_with_unknown_node_or_terminal_is_refused_and_removes_no_contact(fl
     publish_plan("0,3600,source,1,relay-0,0,100\n", "--force")
     wait_until(lambda: "uses terminal 1" in str(fleet.nodes["source"].get_report()["faults"]))
     assert get_state(fleet, "source")["contact_count"] == 2
+
+
+def publish_row_with_terminal(fleet, terminal):
+    path = fleet.directory / "links.csv"
+    rows = (f"{start},{start + 5},source,0,relay-0,0,100\n" for start in range(10, 30000, 10))
+    path.write_text(LINKS_HEADER + f"0,5,source,{terminal},relay-0,0,100\n" + "".join(rows))
+    return publish_change(fleet, "plan", "publish", path, "--epoch", PAST_EPOCH, "--force").stdout
+
+
+def test_amendment_corrects_the_terminal_of_an_ended_link(fleet):
+    source = fleet.nodes["source"]
+    publish_row_with_terminal(fleet, 4)
+    wait_until(lambda: "plan" in source.get_faults())
+    assert "of differences" in publish_row_with_terminal(fleet, 0)
+    wait_until(lambda: get_state(fleet, "source")["contact_count"] == 3000 and "plan" not in source.get_faults())
+
+
+def test_refused_plan_is_not_shown_as_arriving(fleet):
+    publish_row_with_terminal(fleet, 4)
+    wait_until(lambda: "plan" in fleet.nodes["source"].get_faults())
+    assert "complete, but not in use" in show_state(fleet, "source", "plan", "show")
+
+
+@pytest.fixture
+def full_plan_volume(fleet):
+    """Gives the relay's plans a volume that is full. Yields the path of the file that fills it."""
+    directory = fleet.directory / "relay-0/fleet"
+    directory.mkdir(exist_ok=True)
+    subprocess.run(["mount", "-t", "tmpfs", "-o", "size=1m", "none", directory], check=True)
+    try:
+        (directory / "filler").write_bytes(bytes(1 << 20))
+        yield directory / "filler"
+    finally:
+        subprocess.run(["umount", "--lazy", directory], check=True)
+
+
+@needs_mounts
+def test_plan_that_cannot_be_stored_is_a_fault(fleet, full_plan_volume):
+    relay = fleet.nodes["relay-0"]
+    publish_row_with_terminal(fleet, 0)
+    wait_until(lambda: "plan" in relay.get_faults())
+    full_plan_volume.unlink()
+    wait_until(lambda: get_state(fleet, "source")["contact_count"] == 3000 and "plan" not in relay.get_faults(), 40)
+
+
+@needs_mounts
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a node forwards only the chunks that it has stored")
+def test_plan_passes_a_relay_whose_volume_is_full(fleet, full_plan_volume):
+    publish_row_with_terminal(fleet, 0)
+    wait_until(lambda: get_state(fleet, "source")["contact_count"] == 3000, 12)
 
 
 def test_plan_cannot_raise_the_rate_of_a_port():

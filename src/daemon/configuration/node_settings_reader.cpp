@@ -58,7 +58,8 @@ FleetPolicy read_tenants(ConfigurationTable& root) {
   });
   // A domain's entry must not admit its tenant to the other domains.
   for (auto& [name, tenant] : policy) {
-    if (!seen_entries.contains({name, std::nullopt})) tenant.fleet_terms.spool_quota_bytes = 0;
+    tenant.is_domain_only = !seen_entries.contains({name, std::nullopt});
+    if (tenant.is_domain_only) tenant.fleet_terms.spool_quota_bytes = 0;
   }
   return policy;
 }
