@@ -15,4 +15,5 @@ Otherwise all nodes compute the same owner.
 
 **Cost.** One more field in the station's report.
 
-**Test.** `GroundRelayTest.NodesThatStationsAvoidForTheirPathsAgreeOnTheOwner` failed before the fix.
+**Test.** `GroundRelayTest.NodesThatStationsAvoidForTheirPathsAgreeOnTheOwner` failed before the fix. In its final form, it fails if a node ignores the new field.
+`NodeThatIsAvoidedForItsStoreOwnsNothing` fails if a node never yields, and `SlowPathOutranksNoNodeWhileAllStoresHaveFaults` if a slow path counts as a worse store.

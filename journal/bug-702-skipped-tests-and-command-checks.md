@@ -23,8 +23,9 @@ by 1 s, all seven cases passed. They all fail if, after the recovery, each secon
 A repair timeout of 6 s changes neither measure.
 
 **Restored coverage.** The page's entitled bytes of two periods add up. `PipelineTest` also runs with the default `max_utilization`. `ControllerTest` has a
-split domain, a returning region and a new weight. These tests were not seen failing. `emulate --keep-running` still leaves refusals for space unchecked: a
-user's aborted upload justifies one, and leaves the launcher the same observations as a needless refusal. Finite runs check them (bug 899).
+split domain, a returning region and a new weight. Each fails with a defect: the sum if the period's start is ignored, the three
+cases of `ControllerTest` if all weights are sent as 1, and the pipeline's instance, by not ending, if a received batch is skipped.
+`emulate --keep-running` checks refusals too (bug 1143).
 
 **The testbed's C++ tests can fail.** The fixes were reverted in dae8397.
 
