@@ -6,6 +6,7 @@
 
 #include "releases/log_gaps.hpp"
 #include "releases/release_selection.hpp"
+#include "storage/release_protocol/unresolved_markers.hpp"
 
 namespace crossflow {
 namespace {
@@ -193,6 +194,12 @@ Result<> DeliveryLoop::retry_files(std::span<const std::string> file_ids, BatchS
         const bool is_requested,
         source == BatchSource::Command ? true : context_.records.has_entry(queue_directory_ + "/" + file_ids[index]));
     if (!is_requested) return {};
+    const auto record = context_.store.read_record({context_.tenant, file_ids[index]}).value_or(std::nullopt);
+    if (source == BatchSource::RetryQueue && record && record->release &&
+        read_logged_release_state(context_.store, *record) == LoggedReleaseState::Abandoned) {
+      releases[index] = *record;  // deliver_batch() ends its retries.
+      return {};
+    }
     ASSIGN_OR_RETURN(releases[index], read_published_record(context_.store, {context_.tenant, file_ids[index]}));
     return {};
   };
@@ -211,6 +218,11 @@ Result<> DeliveryLoop::deliver_batch(const std::vector<LedgerRecord>& releases, 
     const std::string& file_id = releases[index].key.file.file_id;
     ASSIGN_OR_RETURN(const auto entry, context_.records.read_record(queue_directory_ + "/" + file_id));
     if (has_line(entry, kFinishedLine)) return {};
+    ASSIGN_OR_RETURN(const LoggedReleaseState state, read_logged_release_state(context_.store, releases[index]));
+    if (state == LoggedReleaseState::Abandoned) return {};
+    // An absent release of format 1 is skipped, and enqueue_late_releases() returns to it.
+    if (state == LoggedReleaseState::Unresolved && !store_format_1::has_started_attempt(releases[index].attempt_id))
+      return make_error(ErrorCode::NotFound, "its publication is unresolved, or the file is being sent again");
     RETURN_IF_ERROR(check_restored_records(file_id, entry));
     if (has_line(entry, kUnconfirmedLine) && !has_line(entry, kCopiedLine)) {
       const auto content = context_.store.open_release(releases[index]);

@@ -8,6 +8,7 @@
 #include "releases/release_feed.hpp"
 #include "releases/release_selection.hpp"
 #include "releases/time_options.hpp"
+#include "storage/release_protocol/unresolved_markers.hpp"
 #include "storage/store/batch_results.hpp"
 
 namespace crossflow {
@@ -75,17 +76,23 @@ Result<> follow_releases(DeliveryStore& store, const ReleaseSelection& selection
   }
 }
 
-void print_records(const DeliveryStore& store, bool is_json, const std::vector<LedgerRecord>& records) {
+/// A cursor passes each release once, so with one it also prints those that may still be published.
+Result<> print_records(DeliveryStore& store, const ReleaseOptions& options, const std::vector<LedgerRecord>& records) {
+  const bool has_cursor = options.cursor_path || options.should_follow;
   std::vector<std::string> lines(records.size());
-  run_in_parallel(records.size(), [&](std::size_t index) {
-    lines[index] = format_release(store, records[index], is_json);
-    return Result<>();
+  const BatchResults results = run_in_parallel(records.size(), [&](std::size_t index) -> Result<> {
+    const Result<LoggedReleaseState> state = read_logged_release_state(store, records[index]);
+    if (!has_cursor) RETURN_IF_ERROR(state);
+    if (has_cursor ? state != LoggedReleaseState::Abandoned : state == LoggedReleaseState::Published)
+      lines[index] = format_release(store, records[index], options.is_json);
+    return {};
   });
   for (const std::string& line : lines) fmt::print("{}", line);
+  return results.get_first_failure();
 }
 
 /// The cursor is saved after the output that it covers, so an interruption can repeat releases but not omit them.
-Result<> print_release_log(const DeliveryStore& store, ReleaseOptions options) {
+Result<> print_release_log(DeliveryStore& store, ReleaseOptions options) {
   FileSystem& file_system = get_posix_file_system();
   std::string cursor;
   if (options.cursor_path && file_system.has_path(*options.cursor_path) != false) {
@@ -103,7 +110,8 @@ Result<> print_release_log(const DeliveryStore& store, ReleaseOptions options) {
   for (std::string last_warning;;) {
     const auto releases = feed.read_releases();
     if (!options.should_follow) RETURN_IF_ERROR(releases);
-    warn_about_retry(releases.map(std::bind_front(print_records, std::cref(store), options.is_json)), last_warning);
+    if (releases) RETURN_IF_ERROR(print_records(store, options, *releases));
+    warn_about_retry(releases.map([](const auto& /*records*/) {}), last_warning);
     if (std::fflush(stdout) != 0) return make_errno_error(ErrorCode::Io, "cannot write to standard output");
     std::string next_cursor = options.cursor_path ? feed.encode_cursor() : "";
     if (next_cursor.empty() && start_time) next_cursor = std::string(kStartTimePrefix) + format_timestamp(*start_time);

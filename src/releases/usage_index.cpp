@@ -8,6 +8,7 @@
 
 #include "crypto/secure_random.hpp"
 #include "releases/release_selection.hpp"
+#include "storage/release_protocol/unresolved_markers.hpp"
 #include "storage/store/store_identity.hpp"
 
 namespace crossflow {
@@ -28,29 +29,44 @@ std::uint64_t compute_checksum(std::string_view text) {
   return compute_content_checksum(pieces);
 }
 
-/// Finds the releases of the log that the ledger lacks, because a backup has copied the log later than the ledger.
+/// Finds the releases of the log that the ledger lacks, because a backup has copied the log later than the ledger, and
+/// those that are unresolved or lost.
 class LostReleaseFilter {
  public:
   static Result<LostReleaseFilter> open(const ReleaseOptions& options) {
     LostReleaseFilter filter;
     ASSIGN_OR_RETURN(const auto backends, open_read_only_backends(options.stores));
-    bool may_be_adopted = false;
     for (const auto& backend : backends) {
       const auto identity = read_store_identity(*backend);  // A tenant may lack access to it.
       if (!identity && identity.error().code == ErrorCode::Unavailable) return tl::make_unexpected(identity.error());
-      may_be_adopted |= !identity || (*identity && (*identity)->generation > 0);
+      filter.may_be_adopted_ |= !identity || (*identity && (*identity)->generation > 0);
       if (identity && *identity) filter.store_ids_.insert((*identity)->id);
     }
-    ASSIGN_OR_RETURN(filter.store_, may_be_adopted ? open_selected_store(options) : nullptr);
+    ASSIGN_OR_RETURN(filter.store_, open_selected_store(options));
+    if (auto file_ids = list_unpublished_marked_ids(*filter.store_, *options.tenant))
+      filter.unpublished_ids_ = std::move(*file_ids);
     return filter;
   }
 
-  [[nodiscard]] const std::set<std::uint64_t>& get_store_ids() const { return store_ids_; }
+  /// Returns a number that changes whenever the filter may judge a release differently.
+  [[nodiscard]] std::uint64_t compute_version() const {
+    std::uint64_t version = std::accumulate(store_ids_.begin(), store_ids_.end(), std::uint64_t{0});
+    if (!unpublished_ids_) return version;
+    for (const std::string& file_id : *unpublished_ids_) version += compute_checksum(file_id);
+    return version;
+  }
+  /// Without the list of unpublished files, no index is known to be current.
+  [[nodiscard]] bool supports_index() const { return unpublished_ids_.has_value(); }
 
   Result<> remove_lost_releases(std::vector<LedgerRecord>& releases) const {
-    if (!store_) return {};
+    if (!may_be_adopted_ && unpublished_ids_ && unpublished_ids_->empty()) return {};
     const auto check_release = [&](std::size_t index) -> Result<> {
       LedgerRecord& record = releases[index];
+      const bool may_be_unpublished = !unpublished_ids_ || unpublished_ids_->contains(record.key.file.file_id);
+      ASSIGN_OR_RETURN(const LoggedReleaseState state,
+                       may_be_unpublished ? read_logged_release_state(*store_, record) : LoggedReleaseState::Published);
+      if (state != LoggedReleaseState::Published) record.release.reset();
+      if (!record.release || !may_be_adopted_) return {};
       if (record.log_position && store_ids_.contains(record.log_position->store_id)) return {};
       const Result<> result = store_->read_record(record.key.file).map([&](const auto& stored) {
         if (!stored || !stored->release || stored->release->release_time != record.release->release_time)
@@ -65,7 +81,9 @@ class LostReleaseFilter {
 
  private:
   std::set<std::uint64_t> store_ids_;
-  std::unique_ptr<DeliveryStore> store_;  // Null if no store was adopted.
+  std::unique_ptr<DeliveryStore> store_;
+  bool may_be_adopted_ = false;
+  std::optional<std::set<std::string>> unpublished_ids_;  // nullopt if the caller cannot list them.
 };
 
 class UsageIndex {
@@ -126,11 +144,9 @@ class UsageIndex {
   }
 
  private:
-  /// It covers the format and the stores' IDs, so the index is rebuilt after an upgrade or an adoption.
+  /// It covers the format and the filter, so the index is rebuilt after an upgrade, an adoption or a resolution.
   [[nodiscard]] std::string format_checksum(std::string_view payload) const {
-    const std::set<std::uint64_t>& store_ids = filter_.get_store_ids();
-    return fmt::format("{:016x}",
-                       std::accumulate(store_ids.begin(), store_ids.end(), compute_checksum(payload) + kFormatVersion));
+    return fmt::format("{:016x}", compute_checksum(payload) + kFormatVersion + filter_.compute_version());
   }
 
   /// A record is a checksum in 16 hexadecimal digits, and a message.
@@ -265,7 +281,7 @@ Result<usage::Totals> read_usage(const ReleaseOptions& options, StoreBackend* re
     RETURN_IF_ERROR(index.read_log(completeness));
     return index.read_totals(start_time.time_since_epoch() / 1us, end_time.time_since_epoch() / 1us);
   };
-  if (records != nullptr) {
+  if (records != nullptr && filter.supports_index()) {
     Result<usage::Totals> totals = run_query(records, /*should_load=*/true);
     const auto is_damaged = [&] { return !totals && totals.error().code == ErrorCode::Corrupt; };
     for (int attempt = 1; attempt < kLoadAttemptCount && is_damaged(); ++attempt)

@@ -1,6 +1,8 @@
 #include "daemon/ground/ledger_status.hpp"
 
+#include "storage/release_protocol/ledger.hpp"
 #include "storage/release_protocol/release_log.hpp"
+#include "storage/release_protocol/unresolved_markers.hpp"
 #include "transfer/format/transfer_types.hpp"
 
 namespace crossflow {
@@ -31,6 +33,24 @@ bool is_ended_by(const LedgerRecord& record, const std::string& node_name, const
   return record.release ? record.release->satellite == node_name : entry.state() != to_string(TransferState::Failed);
 }
 
+/// A restored store lists an absent file, but gives no receipt for it.
+Result<bool> is_acknowledgeable(DeliveryStore& store, const LedgerRecord& record) {
+  ASSIGN_OR_RETURN(bool is_published, store.is_published(record));
+  if (!is_published) return false;
+  const bool has_content = store.open_release(record).has_value();
+  RETURN_IF_ERROR(store.access_records([&](StoreBackend& backend) -> Result<> {
+    ASSIGN_OR_RETURN(const bool is_marked, backend.has_entry(get_unresolved_key(record.key.file)));
+    if (has_content && !is_marked) return {};
+    ASSIGN_OR_RETURN(const std::string copy_id, backend.read_copy_id());
+    if (copy_id.empty()) return {};
+    ASSIGN_OR_RETURN(const Publication publication,
+                     backend.finish_publication({get_released_attempt(record), &*record.release}));
+    is_published = publication.state == PublicationState::Complete;
+    return {};
+  }));
+  return is_published;
+}
+
 }  // namespace
 
 Result<std::vector<LedgerRecord>> read_final_records(DeliveryStore& store, const FileKey& key) {
@@ -39,7 +59,7 @@ Result<std::vector<LedgerRecord>> read_final_records(DeliveryStore& store, const
   std::vector<LedgerRecord> records;
   for (const std::string& tenant : tenants) {
     ASSIGN_OR_RETURN(auto record, selected.read_record({tenant, key.file_id}));
-    ASSIGN_OR_RETURN(const bool is_final, record && record->release ? selected.is_published(*record) : true);
+    ASSIGN_OR_RETURN(const bool is_final, record && record->release ? is_acknowledgeable(selected, *record) : true);
     if (record && is_final) records.push_back(std::move(*record));
   }
   return records;

@@ -7,6 +7,7 @@
 #include "storage/release_protocol/file_locks.hpp"
 #include "storage/release_protocol/product_cancellation.hpp"
 #include "storage/release_protocol/read_back.hpp"
+#include "storage/release_protocol/unresolved_markers.hpp"
 #include "storage/release_protocol/upload_cache.hpp"
 #include "storage/store/store_identity.hpp"
 
@@ -203,6 +204,7 @@ class BackendStore final : public DeliveryStore {
     ASSIGN_OR_RETURN(const auto entry, ledger_.finalize_entry(key));
     const bool is_unknown = entry && entry->publication.state == PublicationState::Unknown;
     if (is_unknown && !was_published.has_value()) return {};
+    if (is_unknown && !*was_published) RETURN_IF_ERROR(mark_unresolved(*backend_, entry->publication.attempt));
     if (is_unknown) RETURN_IF_ERROR(backend_->resolve_publication(entry->publication.attempt, *was_published));
     if (is_unknown) RETURN_IF_ERROR(ledger_.finalize_entry(key));
     const std::lock_guard lock(mutex_);
@@ -264,6 +266,7 @@ class BackendStore final : public DeliveryStore {
 
   Result<std::optional<LedgerRecord>> accept_entry(const DeliveryKey& key, const LedgerEntry& entry) {
     if (entry.publication.state == PublicationState::Unknown && entry.may_concern_file(key)) {
+      std::ignore = mark_unresolved(*backend_, entry.publication.attempt);  // The source's next query repeats it.
       const std::lock_guard lock(mutex_);
       if (unresolved_files_.size() < kMaxUnresolvedFileCount) unresolved_files_.insert(key.file);
     }

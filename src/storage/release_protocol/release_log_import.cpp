@@ -1,6 +1,7 @@
 #include "storage/release_protocol/release_log_import.hpp"
 
 #include "crypto/sha256.hpp"
+#include "storage/release_protocol/unresolved_markers.hpp"
 
 namespace crossflow {
 namespace {
@@ -66,7 +67,10 @@ Result<bool> ReleaseLogImport::advance_tenant(const std::string& tenant) {
       return tl::make_unexpected(record.error());
     if (!record || !*record || (log_.has_position(**record) && !is_new_copy_)) return {};
     ASSIGN_OR_RETURN(const bool is_published, store_.is_published(**record));
-    if (is_published) records[index] = std::move(*record);
+    // Nothing else would log an unresolved file that turns out to be published. Until then, readers omit it.
+    ASSIGN_OR_RETURN(const bool is_marked,
+                     is_published ? false : backend_.has_entry(get_unresolved_key((*record)->key.file)));
+    if (is_published || (is_marked && (*record)->release)) records[index] = std::move(*record);
     return {};
   };
   RETURN_IF_ERROR(run_in_parallel(file_ids.size(), read_release, backend_.get_max_caller_count()).get_first_failure());

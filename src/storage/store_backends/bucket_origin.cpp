@@ -4,6 +4,20 @@
 #include "storage/store_backends/store_origin.hpp"
 
 namespace crossflow {
+namespace {
+
+/// Bounds the resolution of Last-Modified plus the time from a commit until prove_early_records().
+constexpr Duration kEarlyRecordPeriod = 60s;
+
+std::string get_copy_proof_key(const Attempt& attempt) {
+  return fmt::format("{}/{}/.{}.{}.copy", kLedgerArea, attempt.file.tenant, attempt.file.file_id, attempt.id);
+}
+
+std::int64_t get_release_time_s(const CommittedAttempt& attempt) {
+  return std::chrono::system_clock::to_time_t(attempt.release->release_time);
+}
+
+}  // namespace
 
 Result<std::optional<BucketOrigin::Copy>> BucketOrigin::find_copy() {
   const auto make_empty_text = [] { return std::string(); };
@@ -18,7 +32,10 @@ Result<std::optional<BucketOrigin::Copy>> BucketOrigin::find_copy() {
   ASSIGN_OR_RETURN(const S3Response original_time, fetch_or_create_record("origin-time", make_time_text));
   if (origin.body.empty() && original_time.body == id) return std::nullopt;
   ASSIGN_OR_RETURN(const S3Response first_use, fetch_or_create_record("copies/" + id, make_empty_text));
-  return Copy{id, first_use.modification_time_s};
+  const std::lock_guard lock(mutex_);
+  if (!last_copy_ || last_copy_->id != id) last_copy_time_ = TimePoint::clock::now();
+  last_copy_ = Copy{id, first_use.modification_time_s};
+  return last_copy_;
 }
 
 Result<bool> BucketOrigin::is_original_record(const CommittedAttempt& attempt) {
@@ -26,8 +43,22 @@ Result<bool> BucketOrigin::is_original_record(const CommittedAttempt& attempt) {
   if (!copy) return true;
   ASSIGN_OR_RETURN(const S3Response record, fetch_record(get_ledger_record_key(attempt.file)));
   // A restore can still be running at the first use, and a ground node's clock can be fast, so both times count.
-  const std::int64_t release_time_s = std::chrono::system_clock::to_time_t(attempt.release->release_time);
-  return std::min(record.modification_time_s, release_time_s) > copy->first_use_time_s;
+  if (std::min(record.modification_time_s, get_release_time_s(attempt)) > copy->first_use_time_s) return true;
+  ASSIGN_OR_RETURN(const auto proof, backend_.read_record(get_copy_proof_key(attempt)));
+  return proof == copy->id;
+}
+
+void BucketOrigin::prove_early_records(std::span<const CommittedAttempt> attempts) {
+  std::unique_lock lock(mutex_);
+  if (!last_copy_) return;
+  const bool is_early = TimePoint::clock::now() - last_copy_time_ < kEarlyRecordPeriod;
+  std::vector<StoreRecord> proofs;
+  for (const CommittedAttempt& attempt : attempts) {
+    if (is_early || get_release_time_s(attempt) <= last_copy_->first_use_time_s)
+      proofs.push_back({get_copy_proof_key(attempt), last_copy_->id});
+  }
+  lock.unlock();
+  if (!proofs.empty()) backend_.create_records(proofs);
 }
 
 Result<S3Response> BucketOrigin::fetch_record(const std::string& key) {

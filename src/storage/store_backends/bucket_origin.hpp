@@ -4,7 +4,10 @@
 //   origin        empty, or kCopyText after an adoption; its Last-Modified identifies this copy of the store
 //   origin-time   the Last-Modified of `origin` in the original store
 //   copies/TIME   empty; created when a node first uses the copy whose `origin` has that time
+//   ledger/TENANT/.FILE_ID.ATTEMPT_ID.copy   the ID of the copy, for a record whose times may not follow its first use
 #pragma once
+
+#include <mutex>
 
 #include "storage/s3/s3_client.hpp"
 #include "storage/store/store_backend.hpp"
@@ -25,6 +28,9 @@ class BucketOrigin {
   Result<std::optional<Copy>> find_copy();
   /// Returns whether the ledger record of `attempt` was committed in this copy of the store.
   Result<bool> is_original_record(const CommittedAttempt& attempt);
+  /// Call it for `attempts` that this process has just committed. Without its proof, a record only needs an operator's
+  /// answer, so errors are ignored.
+  void prove_early_records(std::span<const CommittedAttempt> attempts);
 
  private:
   Result<S3Response> fetch_record(const std::string& key);
@@ -34,6 +40,9 @@ class BucketOrigin {
 
   StoreBackend& backend_;
   S3Client& client_;
+  std::mutex mutex_;
+  std::optional<Copy> last_copy_;  ///< The latest copy that find_copy() has found.
+  TimePoint last_copy_time_;       ///< When it first found that copy.
 };
 
 }  // namespace crossflow

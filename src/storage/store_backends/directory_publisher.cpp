@@ -5,6 +5,7 @@
 
 #include "storage/file_system/group_sync.hpp"
 #include "storage/file_system/path_attributes.hpp"
+#include "storage/release_protocol/unresolved_markers.hpp"
 #include "storage/store_backends/segment_records.hpp"
 
 namespace crossflow {
@@ -494,7 +495,12 @@ Result<> DirectoryPublisher::prove_publication(const Attempt& attempt) {
   RETURN_IF_ERROR(sync_entry(get_published_path(attempt)));
   const std::string key = get_proof_key(attempt);
   ASSIGN_OR_RETURN(const std::string copy_id, origin_.read_copy_id());
-  if (!copy_id.empty()) return backend_.replace_record(key, copy_id);
+  if (!copy_id.empty()) {
+    // The marker of an earlier copy of the store would contradict this proof.
+    ASSIGN_OR_RETURN(const auto marked_copy_id, read_unresolved_marker(backend_, attempt));
+    if (marked_copy_id) RETURN_IF_ERROR(mark_unresolved(backend_, attempt));
+    return backend_.replace_record(key, copy_id);
+  }
   RETURN_IF_ERROR(ignore_error(ErrorCode::AlreadyExists, backend_.create_record(key, "")));
   return backend_.sync_records(get_parent_path(key));
 }
@@ -519,8 +525,14 @@ Result<> DirectoryPublisher::replace_attempt(const Attempt& lost_attempt,
 
 Result<bool> DirectoryPublisher::is_published(const Attempt& first_attempt) {
   ASSIGN_OR_RETURN(const Publication publication, read_markers(first_attempt));
-  if (publication.state != PublicationState::Pending) return publication.state == PublicationState::Complete;
+  if (publication.state != PublicationState::Pending && publication.state != PublicationState::Complete) return false;
   const Attempt& attempt = publication.attempt;
+  ASSIGN_OR_RETURN(const auto marked_copy_id, read_unresolved_marker(backend_, attempt));
+  if (publication.state == PublicationState::Complete) {
+    // A resolution writes the ID of its copy of the store into the proof.
+    ASSIGN_OR_RETURN(const auto proof, marked_copy_id ? backend_.read_record(get_proof_key(attempt)) : std::nullopt);
+    return proof == marked_copy_id ? true : file_system_.has_path(get_published_path(attempt));
+  }
   // A tenant usually has no access to the staging area.
   if (file_system_.get_path_kind(get_staging_path(attempt)) == PathKind::Directory) return false;
   if (const auto workspace = area_.find_claimed_workspace(attempt).value_or(std::nullopt);
@@ -529,7 +541,7 @@ Result<bool> DirectoryPublisher::is_published(const Attempt& first_attempt) {
     return false;
   // Lists must keep the files that tenants took before the upgrade, and this function leads to no receipt.
   ASSIGN_OR_RETURN(const bool was_unpublished, backend_.has_entry(get_unpublished_key(attempt)));
-  if (store_format_1::has_started_attempt(attempt.id) && !was_unpublished) return true;
+  if (store_format_1::has_started_attempt(attempt.id) && !was_unpublished && !marked_copy_id) return true;
   return file_system_.has_path(get_published_path(attempt));  // The proof follows the rename by one sync.
 }
 

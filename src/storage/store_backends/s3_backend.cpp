@@ -7,6 +7,7 @@
 #include <sstream>
 
 #include "crypto/sha256.hpp"
+#include "storage/release_protocol/unresolved_markers.hpp"
 #include "storage/s3/s3_multipart.hpp"
 #include "storage/s3/s3_object.hpp"
 #include "storage/store_backends/bucket_origin.hpp"
@@ -16,13 +17,6 @@ namespace {
 
 constexpr std::string_view kObjectArea = "objects";
 constexpr std::size_t kMaxDeletedKeyCount = 1000;
-constexpr const char* kPublishedText = "published";
-constexpr const char* kLostText = "lost";
-
-/// Holds an operator's answer. No file ID starts with '.', so it is no ledger record.
-std::string get_resolution_key(const Attempt& attempt) {
-  return fmt::format("{}/{}/.{}.{}.resolution", kLedgerArea, attempt.file.tenant, attempt.file.file_id, attempt.id);
-}
 
 /// Lists are requested with encoding-type=url, because XML cannot hold every character of a key.
 std::string get_listed_key(pugi::xml_node page, const char* text) {
@@ -202,6 +196,7 @@ class S3Backend final : public StoreBackend {
   }
 
   std::vector<Result<PublicationState>> publish_attempts(std::span<const CommittedAttempt> attempts) override {
+    origin_.prove_early_records(attempts);
     return {attempts.size(), Result<PublicationState>(PublicationState::Complete)};
   }
 
@@ -216,7 +211,7 @@ class S3Backend final : public StoreBackend {
 
   Result<> resolve_publication(const Attempt& attempt, bool was_published) override {
     const std::string key = get_resolution_key(attempt);
-    const std::string text = was_published ? kPublishedText : kLostText;
+    const std::string text = was_published ? kPublishedResolution : kLostResolution;
     ASSIGN_OR_RETURN(const std::string resolution, register_record(key, text));
     if (resolution == text) return {};
     return make_error(ErrorCode::Conflict, R"({} holds another resolution, expected "{}")", key, text);
@@ -230,7 +225,14 @@ class S3Backend final : public StoreBackend {
     return make_error(ErrorCode::InvalidArgument, "{} is published", lost_attempt.get_key(kObjectArea));
   }
 
-  Result<bool> is_published(const Attempt& /*attempt*/) override { return true; }
+  Result<bool> is_published(const Attempt& attempt) override {
+    ASSIGN_OR_RETURN(const auto marker, read_unresolved_marker(*this, attempt));
+    if (!marker) return true;
+    const Result<> object = send_command({.method = "HEAD", .key = get_object_key(attempt)});
+    RETURN_IF_ERROR(ignore_error(ErrorCode::NotFound, object));
+    ASSIGN_OR_RETURN(const auto resolution, read_record(get_resolution_key(attempt)));
+    return object || resolution == kPublishedResolution;
+  }
 
   Result<> discard_attempt(const Attempt& attempt) override {
     if (attempt.is_registered()) RETURN_IF_ERROR(abort_uploads(attempt));
@@ -304,8 +306,9 @@ class S3Backend final : public StoreBackend {
     ASSIGN_OR_RETURN(const auto resolution, read_record(get_resolution_key(attempt)));
     // Readers take the object's key from the ledger record, so no other attempt can replace it. The source keeps its
     // copy after a cancellation that it has not asked for.
-    if (resolution == kLostText) return PublicationState::Cancelled;
-    ASSIGN_OR_RETURN(const bool is_proved, resolution == kPublishedText ? true : origin_.is_original_record(attempt));
+    if (resolution == kLostResolution) return PublicationState::Cancelled;
+    ASSIGN_OR_RETURN(const bool is_proved,
+                     resolution == kPublishedResolution ? true : origin_.is_original_record(attempt));
     return is_proved ? PublicationState::Complete : PublicationState::Unknown;
   }
 
