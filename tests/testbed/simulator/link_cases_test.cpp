@@ -1,6 +1,7 @@
 // Whole nodes on thin uplinks, long links and an incomplete backhaul.
 #include <algorithm>
 
+#include "node/common/node.hpp"
 #include "tests/testbed/simulator/test_scenario.hpp"
 
 namespace crossflow {
@@ -99,6 +100,35 @@ TEST(LinkCasesTest, StationsThatEachMissAGroundNodeLoseNoGoodput) {
   for (const auto& delivery : record.deliveries) EXPECT_LT(delivery.acknowledged_s, ideal_s / 0.88);
   EXPECT_EQ(list_statistics(record, 0).at(0).sender.repair_symbols, 0U);
   EXPECT_GT(list_statistics(record, scenario.get_ground_node(0)).at(0).redirected_symbols, 0U);
+}
+
+TEST(LinkCasesTest, StationsWithOneCommonGroundNodeCauseNoRepair) {
+  TestScenario scenario(1, 2, 3);
+  for (const std::size_t index : {0, 1}) scenario.add_link(0, scenario.get_station(index));
+  for (int index = 0; index < 12; ++index) scenario.add_file(0, 2'500'000);
+  SimulationSetup setup = make_simulation_setup(scenario);
+  setup.hosts[0].node.express_file_bytes = 0;
+  for (const std::size_t index : {0, 1}) setup.hosts[scenario.get_ground_node(index)].ports[index].intervals.clear();
+  const RunRecord record = Simulation(scenario, std::move(setup)).finish_run();
+
+  ASSERT_TRUE(has_kept_promises(record));
+  EXPECT_EQ(list_statistics(record, 0).at(0).sender.repair_symbols, 0U);
+}
+
+TEST(LinkCasesTest, RetransmissionsOnALossyChainCauseNoElection) {
+  constexpr NodeIndex kSatelliteCount = 16;
+  TestScenario scenario(kSatelliteCount, 1, 1);
+  const LinkConditions conditions{.rate = 2_mbps, .delay = 1ms, .loss = 0.2};
+  for (NodeIndex node = 0; node < kSatelliteCount; ++node) scenario.add_link(node, node + 1, conditions);
+  scenario.add_file(0, 100'000'000);
+  Simulation simulation(scenario, make_simulation_setup(scenario, {}, /*has_payload=*/false));
+  const auto count_changes = [&](double time_s) {
+    simulation.run_until(time_s);
+    return simulation.get_hosts()[kSatelliteCount - 1].get_node()->get_statistics().control.coordinator_changes;
+  };
+  const std::uint64_t initial_count = count_changes(10);
+  const std::uint64_t change_count = count_changes(50) - initial_count;
+  EXPECT_EQ(change_count, 0U);
 }
 
 TEST(ReceiveOnlyStationTest, FeedbackTakesACrosslinkAndAnotherStation) {
