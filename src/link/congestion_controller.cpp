@@ -9,6 +9,11 @@ namespace {
 constexpr double kDecreaseFactor = 0.85;
 /// Packets for each round. With kDecreaseFactor, it gives the throughput of TCP Reno (RFC 9438, section 4.3).
 constexpr double kAdditiveIncrease = 3 * (1 - kDecreaseFactor) / (1 + kDecreaseFactor);
+/// Each round multiplies a laser link's window by this factor while it keeps packets in a queue.
+constexpr double kQueueDecreaseFactor = 0.97;
+constexpr Duration kMinSharedQueueDelay = 500us;
+/// The jitter of a host looks like a queue, so the delay leaves this part of the window at the last overflow.
+constexpr double kMinDrainRatio = 0.5;
 /// The window regains its size after this many rounds. At the second count it is 20 times as large, and is removed.
 constexpr double kRecoveryRounds = 64;
 constexpr double kExpiryRounds = 6 * kRecoveryRounds;
@@ -92,6 +97,8 @@ void CongestionController::add_report(const Report& report, TimePoint now) {
   queueing_delay_ += (report.queueing_delay - queueing_delay_) / 8;
   if (window_ && report.long_queue_start && !causes_long_queue)
     window_->overflow_packets *= previous_packet_rate / to_rate(1);
+  excess_delay_ += (report.excess_delay - excess_delay_) / 8;
+  if (window_ && !is_backhaul_) drain_shared_queue(elapsed_rounds);
 
   // It would inflate initial_odds_, and the channel's own loss would then look like overflow that has fallen.
   if (!window_ && !report.has_standing_queue &&
@@ -108,6 +115,17 @@ void CongestionController::add_report(const Report& report, TimePoint now) {
     end_provisional_bound(is_random_loss(channel_sample_) && !report.has_standing_queue);
   }
   if (window_) pacer_.set_rate(to_rate(window_->get_packets()));
+}
+
+// Each laser link takes a different part of an overflow for its channel's loss, but all see the same queue.
+void CongestionController::drain_shared_queue(double elapsed_rounds) {
+  const double queued_packets = window_->get_packets() * to_seconds(excess_delay_) / to_seconds(get_round_time());
+  if (excess_delay_ < kMinSharedQueueDelay || queued_packets <= kMinWindowPackets) return;
+  const double factor = std::max({std::pow(kQueueDecreaseFactor, elapsed_rounds), kMinDrainRatio / window_->drain_ratio,
+                                  kMinWindowPackets / window_->overflow_packets});
+  if (factor >= 1) return;
+  window_->overflow_packets *= factor;
+  window_->drain_ratio *= factor;
 }
 
 Rate CongestionController::measure_delivery_rate(const LossSample& sample, TimePoint now) {

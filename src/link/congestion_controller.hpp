@@ -27,6 +27,7 @@ class CongestionController {
     bool has_standing_queue = false;
     OptionalTime long_queue_start;  ///< On a path that TCP may share.
     Rate link_rate;                 ///< Without this controller.
+    Duration excess_delay{};        ///< DelayEstimator's value, which omits the terminal's queue and the return path.
   };
 
   /// `packet_bytes` is the size of a data packet. The initial bound is provisional: unless the first losses are
@@ -56,6 +57,7 @@ class CongestionController {
     double overflow_packets = 0;  ///< The size at which the last overflow occurred.
     double delivery_ratio = 1;    ///< The fraction of that size which arrived.
     double round_count = 0;       ///< Since then.
+    double drain_ratio = 1;       ///< The factor by which drain_shared_queue() has lowered `overflow_packets`.
 
     [[nodiscard]] double get_packets() const;
   };
@@ -69,6 +71,7 @@ class CongestionController {
     ByteCount byte_count = 0;
   };
 
+  void drain_shared_queue(double elapsed_rounds);
   Rate measure_delivery_rate(const LossSample& sample, TimePoint now);
   void end_provisional_bound(bool is_confirmed);
   [[nodiscard]] bool may_be_channel_loss(const LossSample& recent, Rate rate) const;
@@ -92,6 +95,7 @@ class CongestionController {
   std::array<DeliveryInterval, 2> delivery_intervals_;  // The previous one and the current one.
   Duration base_round_time_{};
   Duration queueing_delay_{};
+  Duration excess_delay_{};
   TimePoint report_time_;
   TimePoint overflow_time_ = TimePoint::min();
   PathLossComparator path_losses_;

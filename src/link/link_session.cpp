@@ -215,7 +215,8 @@ void LinkSession::update_estimates(const Feedback& feedback, TimePoint arrival, 
   select_congestion_controller(now);
   congestion_->add_report(
       {sample, previous_send_time, delay_.get_min_round_trip() + feedback_scheduler_.get_current_interval(),
-       delay_.get_queueing_delay(), capacity_.has_standing_queue(), long_queue_start_, capacity_.get_link_rate()},
+       delay_.get_queueing_delay(), capacity_.has_standing_queue(), long_queue_start_, capacity_.get_link_rate(),
+       delay_.get_excess_delay()},
       now);
   policer_.add_sample(sample, congestion_->get_min_rate(), capacity_.get_link_rate(), now);
   counters_.lost_packets += capacity_.get_lost_packet_count() - previous_lost_count;

@@ -416,9 +416,7 @@ TEST(SharedBottleneckTest, LaserLinksLimitTheirOverflowWithAnySeed) {
     network.run_for(5s);
     max_overflow = std::max(max_overflow, network.run_for(20s).overflow);
   }
-  RecordProperty("max_overflow", std::to_string(max_overflow));
-  // Expected to fail: the links take overflow below the 10% that a laser link may lose for their channels' loss.
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(max_overflow, 0.065), "max_overflow");
+  EXPECT_LT(max_overflow, 0.065);
 }
 
 }  // namespace
