@@ -21,5 +21,5 @@ instead of 6, so it applies only to own data. Dropping a satellite's own strande
 **Cost.** Stranded data can reach the age limit, and its source then repairs it.
 
 **Test.** `TenantRateTest.DataThatAFastDownlinkLeavesInARelayStarvesNoTenant` and `BackhaulMeterTest`.
-`LateMessageTest.LostAllocationsCostNoShare`, `EightSecondsOfAnotherSatellitesDataYieldToTheGrants` and `RoundsDrainTheEightSecondsOfDataThatAFailedDownlinkReturns`.
+`LateMessageTest.LostAllocationsCostNoShare`, `EightSecondsOfAnotherSatellitesDataYieldToTheGrants`. [Bug 1388](bug-1388-returned-data-starves-tenants.md) has replaced the rule for own data.
 `QueuesBehindASlowerDownlinkCostNoShare` is expected to fail.

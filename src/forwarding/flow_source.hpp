@@ -3,8 +3,10 @@
 
 #include <cstdint>
 #include <functional>
+#include <map>
 #include <span>
 #include <string>
+#include <vector>
 
 #include "base/time.hpp"
 #include "base/units.hpp"
@@ -23,6 +25,9 @@ struct FlowBacklog {
 /// A flow's next file is the shortest of the highest priority. Its oldest one is the first accepted of that priority.
 enum class FileChoice : std::uint8_t { Next, Oldest };
 
+/// By stream ID.
+using ReturnedBatches = std::map<std::uint64_t, std::vector<BatchHeader>>;
+
 class FlowSource {
  public:
   using FileVisitor = std::function<bool(unsigned priority, ByteCount unsent_bytes)>;
@@ -40,6 +45,8 @@ class FlowSource {
   /// The next file replaces an oldest one that is not in memory yet.
   virtual SymbolBatch take_batch(std::size_t flow_index, FileChoice file, std::size_t max_symbol_count,
                                  TimePoint deadline, TimePoint now) = 0;
+  /// Makes the rows of taken batches unsent again, unless the ground has confirmed them.
+  virtual void return_batches(const ReturnedBatches& batches, TimePoint now) = 0;
 };
 
 }  // namespace crossflow

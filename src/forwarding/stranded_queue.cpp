@@ -6,8 +6,6 @@ namespace {
 /// A batch is stranded once it has waited for kMinWaitTime in a queue that needs kMaxDrainTime more.
 constexpr Duration kMinWaitTime = 3s;
 constexpr Duration kMaxDrainTime = 5s;
-/// A failed downlink returns up to 8 s of the satellite's own data, whose tenants may have nothing else to send.
-constexpr Duration kMaxOwnDrainTime = 10s;
 /// A scan visits the whole queue.
 constexpr Duration kScanInterval = 100ms;
 /// Stranded data returns at this part of the rate, and at once if it needs less than this time. Together they cost the
@@ -15,8 +13,6 @@ constexpr Duration kScanInterval = 100ms;
 constexpr double kReturnFraction = 0.05;
 constexpr Duration kMinDrainTime = 2s;
 constexpr Duration kReturnInterval = 100ms;
-
-bool is_own_data(const RelayedBatch& entry) { return !entry.credit_source && entry.batch.header.hop_count == 1; }
 
 }  // namespace
 
@@ -29,9 +25,7 @@ void StrandedQueue::exchange_batches(RelayQueue& bulk_queue, Rate drain_rate, Ti
   if (drain_rate.is_positive() && queued_bytes > drain_rate * kMaxDrainTime) {
     if (now < scan_time_) return;
     scan_time_ = now + kScanInterval;
-    const bool keeps_own_data = queued_bytes <= drain_rate * kMaxOwnDrainTime;
-    for (RelayedBatch& entry : bulk_queue.extract_arrived_before(now - kMinWaitTime))
-      (keeps_own_data && is_own_data(entry) ? bulk_queue : batches_).push(std::move(entry));
+    for (RelayedBatch& entry : bulk_queue.extract_arrived_before(now - kMinWaitTime)) batches_.push(std::move(entry));
   } else if (drain_rate.is_zero() || batches_.get_symbol_count() * symbol_bytes_ <= drain_rate * kMinDrainTime) {
     while (!batches_.empty()) bulk_queue.push(batches_.pop());
   } else if (now >= return_time_) {

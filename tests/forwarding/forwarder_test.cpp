@@ -67,6 +67,10 @@ class ForwarderTest : public testing::Test, public Egress, public GroundRoutes, 
     return {{.block = {.stream_id = flow_index, .generation_index = 1}, .row_mask = make_low_mask(max_symbol_count)}};
   }
 
+  void return_batches(const ReturnedBatches& batches, TimePoint) override {
+    for (const auto& [stream_id, headers] : batches) returned_batch_count += headers.size();
+  }
+
   ForwardingContext make_context() {
     return {{links.size(), kSymbolBytes, 1ms, 10'000'000, 1 << 27}, *this, *this, *this};
   }
@@ -74,7 +78,7 @@ class ForwarderTest : public testing::Test, public Egress, public GroundRoutes, 
   RelayedBatch make_relayed(std::uint64_t stream_id, Duration time_remaining, std::uint8_t hop_count = 1) const {
     return {
         {{.block = {.stream_id = stream_id}, .row_mask = 1, .deadline = now + time_remaining, .hop_count = hop_count}},
-        {},
+        CreditSource{},
         now};
   }
   void run_for(Forwarder& polled, Duration duration) {
@@ -94,6 +98,7 @@ class ForwarderTest : public testing::Test, public Egress, public GroundRoutes, 
   std::map<std::uint64_t, double> stream_bytes;
   std::vector<BatchHeader> sent_headers;
   std::size_t released_symbols = 0;
+  std::size_t returned_batch_count = 0;
   TimePoint now{1h};
   AllocationForwarder forwarder{make_context(), "domain", 200ms};
 };
@@ -243,16 +248,21 @@ TEST_F(ForwarderTest, ALongRelayQueueDoesNotStarveTheGrants) {
   EXPECT_GT(stream_bytes[0], 0.8 * 3 * 0.2 * kCapacity);
 }
 
-TEST_F(ForwarderTest, RoundsDrainTheEightSecondsOfDataThatAFailedDownlinkReturns) {
-  for (int index = 0; index < 8000; ++index) forwarder.enqueue_batch(make_relayed(/*stream_id=*/7, 0s));
+TEST_F(ForwarderTest, SourceRegainsTheEightSecondsOfDataThatAFailedDownlinkReturns) {
+  for (int index = 0; index < 8000; ++index) {
+    RelayedBatch entry = make_relayed(/*stream_id=*/7, 0s);
+    entry.credit_source.reset();
+    forwarder.enqueue_batch(std::move(entry));
+  }
   now += 30s;
   run_rounds(1, {.ports = {{0, scale_capacity(1), {}, /*is_bottleneck=*/true}}});
-  EXPECT_GT(forwarder.sample_load(now).queued_bytes, 7 * kCapacity);
+  EXPECT_EQ(returned_batch_count, 8000U);
+  EXPECT_EQ(released_symbols, 8000U);
+  EXPECT_EQ(forwarder.sample_load(now).queued_bytes, 0);
 }
 
 TEST_F(ForwarderTest, EightSecondsOfAnotherSatellitesDataYieldToTheGrants) {
-  for (int index = 0; index < 8000; ++index)
-    forwarder.enqueue_batch(make_relayed(/*stream_id=*/7, 0s, /*hop_count=*/2));
+  for (int index = 0; index < 8000; ++index) forwarder.enqueue_batch(make_relayed(/*stream_id=*/7, 0s));
   now += 30s;
   run_rounds(1, {.ports = {{0, scale_capacity(1), {}, /*is_bottleneck=*/true}}});
   EXPECT_LT(forwarder.sample_load(now).queued_bytes, kCapacity);

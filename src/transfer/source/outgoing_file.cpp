@@ -141,6 +141,18 @@ SymbolBatch OutgoingFile::take_batch(std::size_t max_symbol_count, TimePoint dea
   return std::move(taken.batch);
 }
 
+bool OutgoingFile::return_batches(const ReturnedBatches& batches, TimePoint now) {
+  bool has_batches = false;
+  for (auto& [index, stream] : streams_) {
+    const auto entry = batches.find(stream.get_source().stream_id);
+    if (entry == batches.end()) continue;
+    has_batches = true;
+    for (const BatchHeader& header : entry->second) stream.queue_returned_rows(header);
+  }
+  if (has_batches) advance_queue(now);
+  return has_batches;
+}
+
 Protection OutgoingFile::select_protection(TimePoint now) const {
   const SenderSettings& settings = context_.settings;
   if (record_.size > settings.express_file_bytes) return Protection::None;

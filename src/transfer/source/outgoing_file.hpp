@@ -4,6 +4,7 @@
 #include <map>
 
 #include "base/backoff.hpp"
+#include "forwarding/flow_source.hpp"
 #include "transfer/source/outgoing_stream.hpp"
 
 namespace crossflow {
@@ -69,6 +70,8 @@ class OutgoingFile {
   /// These two require is_ready().
   [[nodiscard]] bool is_next_express() const;
   SymbolBatch take_batch(std::size_t max_symbol_count, TimePoint deadline, TimePoint now);
+  /// Queues the rows of this file's streams again. Returns false if `batches` has none.
+  bool return_batches(const ReturnedBatches& batches, TimePoint now);
 
   [[nodiscard]] OptionalTime get_query_time() const;
   /// Writes one query. Requires get_query_time() <= now.

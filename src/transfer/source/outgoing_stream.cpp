@@ -16,6 +16,8 @@ constexpr Duration kOwnerQueryInterval = 400ms;
 constexpr Duration kKeepAliveInterval = 60s;
 /// A stream whose symbols are still arriving is draining from a queue, so its repairs wait this many timeouts.
 constexpr int kTimeoutsDespiteProgress = 3;
+/// A header that other symbols have overtaken by this time is sent again during the first pass. It costs one symbol.
+constexpr Duration kHeaderTimeout = 2s;
 /// The shortest query intervals of an urgent file (journal/path-redundancy.md). Most express files need no query.
 constexpr Duration kUrgentQueryInterval = 50ms;
 constexpr Duration kUrgentExpressQueryInterval = 150ms;
@@ -158,7 +160,7 @@ void OutgoingStream::queue_repairs(TimePoint store_query_time, TimePoint now) {
   // revocation the loss is certain, and only the store's answer is awaited.
   const bool is_sent = is_first_pass_sent_ && queued_count_ == 0;
   if (is_sent ? may_be_stored(store_query_time) : store_query_time < revocation_time_.value_or(TimePoint::max()))
-    return;
+    return repeat_missing_header();
   // Recorded at the end, because each repair lengthens the timeout, and one report must repair a whole loss.
   std::size_t speculative_count = 0;
   for (std::size_t index = 0; index < generations_.size(); ++index) {
@@ -175,6 +177,23 @@ void OutgoingStream::queue_repairs(TimePoint store_query_time, TimePoint now) {
     queue_deficit(index, BatchKind::Repair);
   }
   context_.repair_timeout.record_speculative_repair(tenant_, speculative_count, now);
+}
+
+// The ground can attribute no symbol without the header in row 0, and a slow first pass can last for minutes.
+void OutgoingStream::repeat_missing_header() {
+  const Generation& first = generations_.front();
+  if (is_generation_complete(0) || total_rank_ == 0 || first.queued_count > 0 || first.is_repaired) return;
+  if (report_time_ >= first.deadline + kHeaderTimeout) queue_rows(0, 0, /*row_mask=*/1, BatchKind::Repair);
+}
+
+void OutgoingStream::queue_returned_rows(const BatchHeader& header) {
+  const BlockKey& block = header.block;
+  const std::size_t index = block.generation_index;
+  // A neighbor can forge the hop count that marks a batch as this satellite's own.
+  if (index >= generations_.size() || is_generation_complete(index)) return;
+  const std::size_t row_count =
+      block.repair_seed == 0 ? source_->layout.get_generation_size(index) : kMaxGenerationSymbols;
+  queue_rows(index, block.repair_seed, header.row_mask & make_low_mask(row_count), BatchKind::Repair);
 }
 
 bool OutgoingStream::is_overdue(TimePoint deadline, bool is_loss_expected, TimePoint query_time, TimePoint now) const {
@@ -215,7 +234,8 @@ void OutgoingStream::queue_rows(std::size_t index, std::uint16_t repair_seed, st
   if (repair_seed == 0 && index + 1 == generations_.size())
     batch.batch.header.padding_bytes = static_cast<std::uint16_t>(source_->layout.get_padding_bytes());
   // Behind a segment of originals, the repair would leave the rest of its own segment unstored for that much longer.
-  has_revoked_progress() ? queue_.prepend_batch(std::move(batch)) : queue_.append_batch(std::move(batch));
+  const bool is_first = has_revoked_progress() || (index == 0 && kind == BatchKind::Repair && !is_first_pass_sent_);
+  is_first ? queue_.prepend_batch(std::move(batch)) : queue_.append_batch(std::move(batch));
 }
 
 bool OutgoingStream::update_owner(NodeId ground_node, bool has_data) {

@@ -49,6 +49,8 @@ class OutgoingStream {
   [[nodiscard]] bool needs_store_query(TimePoint store_query_time, TimePoint now) const;
   /// Queues what the last report shows to be lost.
   void queue_repairs(TimePoint store_query_time, TimePoint now);
+  /// Queues the rows of a sent batch that no link has confirmed.
+  void queue_returned_rows(const BatchHeader& header);
 
  private:
   struct Generation {
@@ -61,6 +63,7 @@ class OutgoingStream {
     bool is_repaired = false;
   };
 
+  void repeat_missing_header();
   void queue_deficit(std::size_t index, BatchKind kind);
   void queue_rows(std::size_t index, std::uint16_t repair_seed, std::uint64_t row_mask, BatchKind kind);
   /// Returns false if the report must be ignored.

@@ -263,6 +263,13 @@ class SpoolSender final : public Sender, private TransferListener {
     return batch;
   }
 
+  void return_batches(const ReturnedBatches& batches, TimePoint now) override {
+    // A copy, because on_changed() may close the transfer.
+    for (const auto& [sequence, transfer] : std::map(open_transfers_)) {
+      if (transfer->file && transfer->file->return_batches(batches, now)) on_changed(*transfer, now);
+    }
+  }
+
   std::optional<GroundRequest> poll_request(TimePoint now) override {
     end_deferrals(now);
     while (!changed_flow_indices_.empty()) {
@@ -303,14 +310,24 @@ class SpoolSender final : public Sender, private TransferListener {
     bool is_complete = false;  ///< Its last segment has been copied, so its commit may have started.
   };
 
+  void add_open_transfer(Transfer& transfer) {
+    exchange_.add_transfer(transfer);
+    open_transfers_[transfer.record.handle.sequence] = &transfer;
+  }
+
+  void remove_open_transfer(Transfer& transfer) {
+    exchange_.remove_transfer(transfer);
+    open_transfers_.erase(transfer.record.handle.sequence);
+  }
+
   /// Turns an upload into the transfer of `record`, and keeps its streams.
   void accept_upload(SpoolRecord record, TimePoint now) {
     std::unique_ptr<Transfer> upload = std::move(uploads_.extract(record.upload_id).mapped());
-    exchange_.remove_transfer(*upload);
+    remove_open_transfer(*upload);
     upload->record = std::move(record);
     upload->file->update_file_digest();
     Transfer& transfer = *table_.insert_transfer(std::move(upload));
-    exchange_.add_transfer(transfer);
+    add_open_transfer(transfer);
     index_transfer(transfer, now);
     reader_.load_manifest(transfer);
     ++context_.counters.open_transfers;
@@ -334,10 +351,10 @@ class SpoolSender final : public Sender, private TransferListener {
     if (is_open(phase) && !is_open(previous)) {
       transfer.file = std::make_shared<OutgoingFile>(context_, transfer.record, /*must_resume=*/phase == Querying);
       ++flow.open_file_count;
-      exchange_.add_transfer(transfer);
+      add_open_transfer(transfer);
     } else if (is_open(previous) && !is_open(phase)) {
       --flow.open_file_count;
-      exchange_.remove_transfer(transfer);
+      remove_open_transfer(transfer);
       context_.manifest_memory_bytes -= transfer.file->get_manifest_memory_bytes();
       transfer.file.reset();
       transfer.read_error.reset();
@@ -556,6 +573,7 @@ class SpoolSender final : public Sender, private TransferListener {
 
   std::map<std::string, std::size_t> flow_indices_;  ///< By tenant.
   std::deque<Flow> flows_;
+  std::map<std::int64_t, Transfer*> open_transfers_;  ///< By spool sequence.
   std::vector<FlowBacklog> backlogs_;
   std::size_t backlogged_flow_count_ = 0;
   std::set<std::size_t> changed_flow_indices_;

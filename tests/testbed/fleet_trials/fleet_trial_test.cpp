@@ -49,6 +49,12 @@ TEST(FleetTrialTest, RoutingThatLeavesADownlinkIdleFailsTheEfficiencyCheck) {
   EXPECT_THAT(result.checks.at(kEfficiencyCheck), Optional(HasSubstr("0.4")));
 }
 
+// The satellite sends into an outage of its downlink for 8 s, and other satellites have joined it when the link
+// returns.
+TEST(FleetTrialTest, DataThatAFailedDownlinkReturnsStarvesNoTenant) {
+  EXPECT_GE(simulate_without_payload(make_random_fleet(90021).scenario).scores.worst_window.value().ratio, 0.8);
+}
+
 class FleetPropertyTest : public testing::TestWithParam<FleetProperty> {};
 
 TEST_P(FleetPropertyTest, AcceptsAnEqualRunAndReportsASlowerOne) {

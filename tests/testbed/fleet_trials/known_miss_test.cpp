@@ -32,9 +32,18 @@ TEST(KnownMissTest, QueuesBehindASlowerDownlinkCostNoShare) { expect_missed_shar
 // Contacts that end early count as fades, so the rounds plan queues of 0.5 s, which delay each rise of a share.
 TEST(KnownMissTest, ContactsOfTenSecondsCostNoShare) { expect_missed_share(50024); }
 
+// The last bytes of a file wait in the relays' queues for 5 s.
+TEST(KnownMissTest, EndOfAFileBehindLongQueuesCostsNoShare) { expect_missed_share(50217); }
+
+// A contact outlasts its plan at 418 Mbit/s, while the satellite obeys the 37 Mbit/s of the next planned one.
+TEST(KnownMissTest, LinkThatIsFasterThanItsPlanCostsNoShare) { expect_missed_share(110749); }
+
+// A chain of 34 satellites splits or merges about every second, and each change costs its rounds 1 to 5 s.
+TEST(KnownMissTest, FrequentPartitionsCostNoShare) { expect_missed_share(80020); }
+
 // Messages round the weights, so scaled ones give another run, and this fleet's ratio varies widely between runs.
 TEST(KnownMissTest, ScalingAllWeightsChangesNoShare) {
-  RandomFleet fleet = make_random_fleet(70026);
+  RandomFleet fleet = make_random_fleet(80020);
   std::optional<std::string> violation;
   for (int run = 0; run < 5 * kMaxRunCount && !violation; ++run, ++fleet.scenario.seed) {
     const PropertyCase test_case = make_property_case(fleet, FleetProperty::ScaledWeights);

@@ -48,6 +48,36 @@ TEST(RepairTest, RepairsManyLostGenerationsInOneRound) {
   EXPECT_TRUE(network.deliver_file(network.submit_file({.size = 1'000'000}), 5s));
 }
 
+TEST(RepairTest, LostHeaderIsRepeatedDuringALongFirstPass) {
+  TransferNetwork network({.intake = {.min_segment_bytes = 16 << 20}});
+  network.batch_filter = [count = 0](SymbolBatch&) mutable { return ++count == 1 ? std::nullopt : std::optional(0s); };
+  network.submit_file({.size = 16'000'000});
+  network.run_for(7s);
+  EXPECT_GT(network.decoded_bytes["file"], 6'000'000);
+  EXPECT_EQ(network.get_sender().get_counters().repair_symbols, 1U);
+}
+
+TEST(RepairTest, ReturnedRowsAreSentAgainWithoutATimeout) {
+  TransferNetwork network;
+  ReturnedBatches batches;
+  network.batch_filter = [&](SymbolBatch& batch) {
+    batches[batch.header.block.stream_id].push_back(batch.header);
+    return std::optional<Duration>();
+  };
+  const TestFile file = network.submit_file({.size = 100'000});
+  network.run_for(300ms);
+  network.batch_filter = [](SymbolBatch&) { return std::optional(0s); };
+  BatchHeader forged = batches.begin()->second.front();
+  forged.block.generation_index = 1000;
+  batches.begin()->second.push_back(forged);
+  network.get_sender().return_batches(batches, network.now);
+  network.run_for(300ms);
+  EXPECT_EQ(network.decoded_bytes["file"], 100'000);
+  const SenderCounters& counters = network.get_sender().get_counters();
+  EXPECT_EQ(counters.repair_symbols, counters.original_symbols);
+  EXPECT_TRUE(network.deliver_file(file));
+}
+
 TEST(RepairTest, AnotherTenantsBacklogDoesNotDelayARepair) {
   TransferNetwork network;
   network.batch_filter = [count = 0](SymbolBatch&) mutable { return ++count == 2 ? std::nullopt : std::optional(0s); };

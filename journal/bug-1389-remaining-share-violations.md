@@ -1,0 +1,37 @@
+# Bug 1389: the remaining violations of promise 4
+
+**Found.** By `simulate-fleets`. Of the 1,844 scored fleets with up to 100 satellites among seeds 80001 to 81000 and 90001 to 91000, 56 violated the promise, and 18 of them in a
+minute of standing backlog. About 25 fleets were traced second by second. That gave bugs 1381 and 1388, and these causes:
+
+| Cause | Fleets | Test, expected to fail |
+| --- | --- | --- |
+| A chain or ring splits or merges every few seconds. Elections, reports and the usage exchange need 1 to 5 s each time | 80020, 80050, 80694, 90714 | `FrequentPartitionsCostNoShare` |
+| Much of a window's share lies in one or two seconds, often its last. The same in `quarter_separate_planes` and `quarter_throttled_region` | 90025, 90789, 80733 | `ShareThatLastsOneSecondIsMet` |
+| Queues in front of a link that has become slower precede the grants | 90733, 80057 | `QueuesBehindASlowerDownlinkCostNoShare` |
+| A link is faster than the plan, whose rate is a limit | 110749, 110305, 80750 | `LinkThatIsFasterThanItsPlanCostsNoShare` |
+| A share is the difference of two capacities, so errors of 2% halve it | 90127 | None of its own |
+| A share falls, and the debt of the old one is repaid from the new one | 80151, 90268 | None of its own |
+
+**The plan's limit.** On fleet 110749, the plan allows 36.7 Mbit/s from 64.25 to 65.875 s, and the scorer counts the actual 418. Seconds 64 and 65 so carry at most 21 MB, while
+the tenant is owed 75 MB in them, out of the window's 133 MB. With the whole link then, and its exact share otherwise, it gets (21 + 58) / 133 = 0.59. More could only come from other tenants'
+shares, for a capacity that no node may use. The other causes are no physical limits: the ideal protocol reaches 0.87.
+
+**Failed attempts.** Each ran twice on 91 difficult fleets, where a mean has a noise of about 0.002.
+
+| Change | Mean share ratio | Runs under 0.85 with a standing backlog |
+| --- | --- | --- |
+| None | 0.805 | 59 |
+| The common credit and the targets for each cut, not for the fleet | 0.807 | 57 |
+| That, and the common credit decays over 5 s (A) | 0.810 | 38 |
+| A with shorter queues | 0.814, for 0.002 of efficiency | 46 |
+| A with stranding after 1.5 s; with queues drained half as fast | 0.808; 0.806 | 39; 42 |
+| A with a floor of 0.75 in every cut; with half the capacity tolerance | 0.810; 0.810 | 43; 35 |
+| A with an advance for the cut's own queues | 0.807 | 49 |
+| A, and the ground keeps the rest of a split group's usage; and requests in every round | 0.809; 0.809 | 43; 43 |
+
+A was not kept. On 921 unseen fleets it changed nothing: 21 violations before and 20 after, and 53 and 63 fleets under 0.85. It also lowered a standing backlog of
+`quarter_throttled_region` from 0.83 to 0.73, and two cases of `RecoveryTest` failed with it.
+
+**Still open.** `FleetSampleTest` 75 belongs to the first cause, and still passes only on some seeds.
+
+**Cost.** None.
