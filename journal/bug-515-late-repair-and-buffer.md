@@ -18,5 +18,5 @@ A tenant whose files are all in the failed store still gets nothing, because non
 **Cost.** During a store outage, a file starts a query later. The other changes cost nothing measurable on 494 fleets, or on 80 seeds of `grid_duty30`.
 
 **Test.** Two cases of `RepairTimeoutTest`, `BatchFromACutOffRelayDelaysNoRepairOfALaterFile`, and `PeerThatResumesRegainsNoCreditThatIsInUse`. `OutageOfOneStoreCostsNoShare`.
-`PeerThatHasMissedAWithdrawalDoesNotOverfillTheBuffer` is expected to fail.
+[Bug 1387](bug-1387-missed-withdrawal-of-credit.md) continues with the buffer.
 `LossIsRepairedOnceMuchLaterDataHasArrived` relied on the defect to get a long timeout. It now gets one from a real queue, with the same assertions.

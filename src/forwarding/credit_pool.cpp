@@ -138,8 +138,8 @@ void CreditPool::record_offered_limits(TimePoint now) {
       account.previous_peak_limit = std::exchange(account.peak_limit, 0);
     }
     account.peak_limit = std::max(account.peak_limit, account.limit);
-    // The withdrawn credit of an idle peer goes to other accounts, so the peer must not regain it when it resumes.
-    if (account.recent_symbols < 1) account.peak_limit = account.previous_peak_limit = 0;
+    // A silent link confirms nothing. Its withdrawn credit goes to other accounts, so the peer must not regain it.
+    if (account.is_silent && account.recent_symbols < 1) account.peak_limit = account.previous_peak_limit = 0;
   }
 }
 

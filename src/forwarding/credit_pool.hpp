@@ -13,9 +13,9 @@ constexpr std::size_t get_express_credit(std::size_t queued_symbols) { return qu
 
 /// Every port keeps a reserve, so a link whose direction reverses can always start. The rest follows each account's
 /// recent rate times the time for which it holds a symbol, so a source can use most of the buffer for sending, and a
-/// long link gets more than a short one. Credit that is withdrawn from one port goes to another only one
-/// rebalancing later, or, if the peer is sending, several round trips later and once it has learned of that, because it
-/// may already have used the credit.
+/// long link gets more than a short one. Credit that is withdrawn from one port goes to another only several round
+/// trips later and once the peer has learned of that, because it may already have used the credit. An idle peer on a
+/// silent link loses it one rebalancing later.
 class CreditPool {
  public:
   /// While the traffic needs more than `capacity_symbols`, the capacity grows up to `max_port_symbols` for each port.
@@ -32,6 +32,7 @@ class CreditPool {
   /// The hold times are those of LinkStatus. The peer knows every limit that was offered before `confirmed_send_time`.
   void set_link_timing(PortIndex port, Duration send_hold_time, Duration receive_hold_time,
                        TimePoint confirmed_send_time);
+  void set_silent(PortIndex port, bool is_silent) { accounts_[port].is_silent = is_silent; }
 
   CreditSource add_received(PortIndex port, std::size_t symbol_count);
   void add_returned(std::size_t symbol_count);
@@ -73,6 +74,7 @@ class CreditPool {
     /// The highest limits that the peer was offered in the current and the previous withdrawal period.
     std::size_t peak_limit = 0;
     std::size_t previous_peak_limit = 0;
+    bool is_silent = false;
 
     void add_symbols(std::size_t symbol_count, double hold_seconds);
     [[nodiscard]] std::size_t get_committed_symbols() const;

@@ -174,8 +174,9 @@ TEST(CreditPoolTest, DataOfAnEndedSessionStaysChargedAndReleasesNothingToTheNext
 /// The peer on port 0 is idle and confirms nothing, while own data takes most of the credit that it was offered.
 class IdlePeerTest : public testing::Test {
  protected:
-  IdlePeerTest() {
+  void withdraw_credit(bool is_silent) {
     pool.open_session(0);
+    pool.set_silent(0, is_silent);
     pool.set_link_timing(0, 50ms, 50ms, /*confirmed_send_time=*/TimePoint::min());
     pool.rebalance_credit(now);
     offered_limit = pool.get_limit(0);
@@ -193,6 +194,7 @@ class IdlePeerTest : public testing::Test {
 };
 
 TEST_F(IdlePeerTest, PeerThatResumesRegainsNoCreditThatIsInUse) {
+  withdraw_credit(/*is_silent=*/true);
   for (int step = 0; step < 10; ++step) {
     const std::size_t symbol_count = pool.get_limit(0);
     pool.remove_queued(pool.add_received(0, symbol_count), symbol_count);
@@ -202,6 +204,13 @@ TEST_F(IdlePeerTest, PeerThatResumesRegainsNoCreditThatIsInUse) {
 }
 
 TEST_F(IdlePeerTest, PeerThatHasMissedAWithdrawalDoesNotOverfillTheBuffer) {
+  withdraw_credit(/*is_silent=*/false);
+  pool.add_received(0, offered_limit);
+  EXPECT_LE(pool.get_queued_symbols() + sent_symbols, kCapacity);
+}
+
+TEST_F(IdlePeerTest, PeerThatReturnsFromAnOutageDoesNotOverfillTheBuffer) {
+  withdraw_credit(/*is_silent=*/true);
   pool.add_received(0, offered_limit);
   // Expected to fail: waiting for a confirmation would leave a dead link its credit until its session ends.
   EXPECT_NONFATAL_FAILURE(EXPECT_LE(pool.get_queued_symbols() + sent_symbols, kCapacity), "sent_symbols");

@@ -16,6 +16,8 @@ constexpr Duration kStandbyDelay = 30s;
 constexpr Duration kStandbyDelayAfterMessage = 1s;
 /// A return path that has given a contact no session after this long is broken or too narrow.
 constexpr Duration kReturnPathTimeout = 4s;
+/// A receive-only station whose tunnel has delivered nothing for this long counts as down while an uplink is reachable.
+constexpr Duration kTunnelReplyTimeout = 10s;
 
 /// A ground node relays nothing, so its credit bounds only the data that arrives after its store has become slow. It
 /// is this many relay buffers, or up to one for each station while their data in flight needs that.
@@ -114,7 +116,10 @@ void PortSet::handle_datagram(PortIndex port, ByteView datagram, TimePoint arriv
 }
 
 void PortSet::set_uplink_reachable(bool is_reachable, TimePoint now) {
-  if (std::exchange(is_uplink_reachable_, is_reachable) != is_reachable) plan_update_time_ = now;
+  if (std::exchange(is_uplink_reachable_, is_reachable) == is_reachable) return;
+  plan_update_time_ = now;
+  // A pass that is being sent open loop continues until its station has had time to answer.
+  for (Port& port : ports_) port.tunnel_expiry_time = std::max(port.tunnel_expiry_time, now + kReturnPathTimeout);
 }
 
 bool PortSet::accept_tunnel_request(const RoutedMessage& request, TimePoint now) {
@@ -126,8 +131,9 @@ bool PortSet::accept_tunnel_request(const RoutedMessage& request, TimePoint now)
 
 void PortSet::handle_tunnel_reply(const RoutedMessage& reply, TimePoint now) {
   const PortIndex port = *reply.tunnel_port;
-  if (reply.route.source == get_identity().id && port < size() && ports_[port].tunnel_requester)
-    ports_[port].link.handle_datagram(reply.reply_payload, now, now);
+  if (reply.route.source != get_identity().id || port >= size() || !ports_[port].tunnel_requester) return;
+  if (std::exchange(ports_[port].tunnel_expiry_time, now + kTunnelReplyTimeout) <= now) plan_update_time_ = now;
+  ports_[port].link.handle_datagram(reply.reply_payload, now, now);
 }
 
 std::optional<TerminalId> PortSet::get_detected_terminal(PortIndex port, TimePoint now) const {
@@ -180,6 +186,7 @@ void PortSet::rebalance_credit(TimePoint now) {
     const LinkStatus& status = get_status(port);
     if (status.is_fading || status.is_silent) blocked_symbols += status.unconfirmed_symbols;
     credit_pool_.set_link_timing(port, status.send_hold_time, status.receive_hold_time, status.confirmed_send_time);
+    credit_pool_.set_silent(port, status.is_silent);
   }
   credit_pool_.set_blocked(blocked_symbols);
   credit_pool_.rebalance_credit(now);
@@ -286,6 +293,7 @@ const NodeIdentity& PortSet::get_identity() const { return credentials_.get_iden
 
 void PortSet::on_link_up(PortIndex port, const NodeIdentity& peer, TimePoint now) {
   if (accepts_data(role_, peer.role)) credit_pool_.open_session(port);
+  ports_[port].has_had_ground_peer = peer.role == Role::Ground;
   plan_update_time_ = now;
   delay_standby(now + kStandbyDelay);
   observer_.on_session_change(port, &peer, now);
@@ -328,6 +336,8 @@ void PortSet::apply_contact_plan(TimePoint now) {
     LinkPlan plan{ports_[port].settings.send_rate, ports_[port].settings.receive_rate};
     const std::optional<NodeIdentity>& peer = get_status(port).peer;
     const PlannedContact* contact = schedule_.find_contact(port, wall_clock_.to_wall_time(now));
+    // Only the backhaul can bring the correction of a plan that takes it for a receive-only antenna.
+    if (contact != nullptr && ports_[port].has_had_ground_peer && contact->send_rate < kMinLinkRate) contact = nullptr;
     if (contact != nullptr) {
       const TimePoint start = wall_clock_.to_time_point(contact->start);
       const TimePoint end = wall_clock_.to_time_point(contact->end);
@@ -394,7 +404,13 @@ void PortSet::apply_one_way_plan(PortIndex port, const PlannedContact* contact, 
 
 void PortSet::apply_open_loop_plan(Port& port, const PlannedContact& contact, LinkPlan& plan, TimePoint now) {
   if (!port.open_loop_time) port.open_loop_time = now + kReturnPathTimeout;
-  if (!is_uplink_reachable_) port.open_loop_time = now;
+  if (!is_uplink_reachable_) {
+    port.open_loop_time = now;
+  } else if (now < port.tunnel_expiry_time) {
+    plan_update_time_ = get_earliest(plan_update_time_, port.tunnel_expiry_time);
+  } else {
+    return;  // The station would take its part of every repair from the links that work.
+  }
   if (now < *port.open_loop_time) {
     plan_update_time_ = get_earliest(plan_update_time_, port.open_loop_time);
   } else if (const auto certificate = station_certificates_.find(contact.peer_name);

@@ -249,6 +249,12 @@ TEST_F(TenantRateTest, ReceiveOnlyDownlinkWorksBesideAFourKilobitUplink) {
   EXPECT_GT(measure_mbps("alpha"), 1.5);
 }
 
+TEST_F(TenantRateTest, ReceiveOnlyStationThatIsDownTakesNoDataFromAWorkingOne) {
+  create_return_path(0.3_mbps, /*ground_node_count=*/1);
+  get_setup().hosts[0].ports[0].intervals.at(0).end = to_virtual_time(8);
+  EXPECT_NEAR(measure_mbps("alpha", {}, /*start_s=*/40), 0.28, 0.03);
+}
+
 TEST_F(TenantRateTest, ReturnPathSurvivesQuickRestartsOfTheGroundNode) {
   TestScenario& scenario = create_return_path(0.3_mbps, /*ground_node_count=*/1);
   scenario.backhaul_delay = 100us;
