@@ -1,19 +1,11 @@
-# Bugs 1122 to 1124: minimum rates of domains and partitions
+# Bug 1122: one domain's minimum rate removed another's
 
-**Found.** By the second tester of the history, a model, with real processes. Two are regressions of bug 504's fix.
+**Found.** By the second tester of the history, a model, with real processes. The tenant got 0.02 of its 2 Mbit/s in the other domain.
 
-| Bug | Effect | Cause |
-| --- | --- | --- |
-| 1122 | One domain's minimum removed the tenant's lower one in another: 0.02 of 2 Mbit/s | The higher minimum was subtracted from it, in the scorer too |
-| 1123 | Infeasible minimum rates did not shrink in proportion across partitions: 0.52 | What the remote flows carried lowered a weight, instead of counting toward the total |
-| 1124 | A backlog in another partition and domain took a domain's whole minimum | A minimum yielded to remote flows that had none |
+**Cause.** The higher minimum was subtracted from the lower one, in the scorer too.
 
-**Fix.** One usage entry stood for a tenant's weight and all its minimum rates. Each minimum rate now has its own entry, and is owed in full. What remote flows
-carry is a downlink of that guarantee's vertex, so the totals shrink in proportion. Of the tester's 127 partitioned fleets, none is below 0.78, instead of 9.
+**Fix.** Each minimum rate is owed in full, and has its own usage entry.
 
-**Cost.** The solver version is 4. An older node lists no minimum rates, so its usage of the weight applies to all of them. Without that, each partition of a mixed fleet took a whole
-minimum, as the second tester of these fixes found (`FlowOfAnOlderGroupCarriesItsPartOfAMinimumRate`). Domains with equal
-minimum rates still share one total, because a domain's entry can inherit the fleet's rate.
+**Cost.** The solver version is 4. Domains with equal minimum rates still share one total, because a domain's entry can inherit the fleet's rate.
 
-**Test.** `EachDomainGetsItsOwnMinimumRate`, `MinimumRatesOfTwoDomainsAdd`, `InfeasibleMinimumRatesShrinkInProportionAcrossPartitions` and
-`BacklogInAnotherPartitionAndDomainTakesNothingFromADomainsMinimumRate`.
+**Test.** `EachDomainGetsItsOwnMinimumRate` and `MinimumRatesOfTwoDomainsAdd`.

@@ -5,4 +5,9 @@
 **Cause.** The reports of version 0.2.0 do not say which minimum rate a flow belongs to. Its flows count toward every minimum rate of their
 tenant, so bug 1124 stays while such a satellite has a backlog. Counting them toward none left another tenant nothing.
 
-**Still open,** without a test. It ends with the upgrade, which promise 4 assumes.
+**Still open.** An older group sends the same table whether or not its domain has the minimum rate, and the two cases need different shares. So the usage exchange
+cannot be right in both. It ends with the upgrade, which promise 4 assumes.
+
+**Cost.** None.
+
+**Test.** `OlderFlowOfAnotherDomainTakesNothingFromADomainsMinimumRate` is expected to fail.

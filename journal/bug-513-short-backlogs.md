@@ -19,4 +19,6 @@ It only moves the violation, because those debts repay other tenants' delays. [S
 
 **Open.** The first cause. It is no physical limit: the ideal protocol reaches 0.93 on these fleets.
 
+**Cost.** The other tenants are repaid an express burst more slowly: at 15% of the debtor's share, instead of up to two thirds.
+
 **Test.** `ATenantKeepsFourFifthsOfItsShareWhileItRepaysAnExpressBurst`. `ShareThatLastsOneSecondIsMet` is expected to fail.

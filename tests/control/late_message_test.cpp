@@ -64,7 +64,10 @@ TEST_F(LateMessageTest, LostAllocationsCostNoShare) {
   };
   mesh.add_flow(1, /*tenant=*/2);
   drop_member_allocations((kLostRoundCount + 1) * kPeriod);
-  EXPECT_GT(sum_grants(), kRoundCount + kLostRoundCount / 2);
+  // Tenant 1 has not used the lost grants, so half of the refund is a common credit, and void.
+  const double round_count = sum_grants();
+  EXPECT_GT(round_count, kRoundCount + kLostRoundCount / 2);
+  EXPECT_LT(round_count, kRoundCount + kLostRoundCount / 2 + 1);
 }
 
 }  // namespace
