@@ -20,9 +20,10 @@ constexpr Duration kQueryLifetime = 30s;
 constexpr Duration kSilenceTimeout = 8s;
 constexpr Duration kStoreDownLifetime = 10s;
 /// An abort is repeated whether or not it is answered, because segments that are still in flight recreate the staging.
-constexpr Duration kAbortDelays[] = {1s, 4s, 16s, 64s};
+/// Each delay starts at the previous abort, which may have waited for a contact.
+constexpr Duration kAbortDelays[] = {1s, 3s, 12s, 48s};
 /// The staging of further uploads remains until its lease expires.
-constexpr std::size_t kMaxAbortCount = 4096;
+constexpr std::size_t kMaxAbortCount = 1024;
 
 }  // namespace
 
@@ -49,7 +50,7 @@ void StatusExchange::refresh_route(GroundAddress destination) {
 
 void StatusExchange::abort_upload(const FileKey& key, std::uint64_t upload_id, TimePoint now) {
   if (aborts_.size() >= kMaxAbortCount) return;
-  for (const Duration delay : kAbortDelays) aborts_.emplace(now + delay, AbortedUpload{key, upload_id});
+  aborts_.emplace(now + kAbortDelays[0], AbortedUpload{key, upload_id});
 }
 
 void StatusExchange::set_path_available(bool is_available, TimePoint now) {
@@ -82,9 +83,12 @@ std::optional<GroundRequest> StatusExchange::poll_request(TimePoint now) {
     first_unanswered_time_ = first_unanswered_time_.value_or(now);
     condition_.is_silent = now - *first_unanswered_time_ >= kSilenceTimeout;
   }
-  for (; byte_count < kTargetRequestBytes && !aborts_.empty() && aborts_.begin()->first <= now;
-       aborts_.erase(aborts_.begin()))
-    byte_count += request.emplace_back(encode_abort(aborts_.begin()->second)).payload.size();
+  while (byte_count < kTargetRequestBytes && !aborts_.empty() && aborts_.begin()->first <= now) {
+    AbortedUpload upload = std::move(aborts_.extract(aborts_.begin()).mapped());
+    byte_count += request.emplace_back(encode_abort(upload)).payload.size();
+    if (const std::size_t sent_count = ++upload.sent_count; sent_count < std::size(kAbortDelays))
+      aborts_.emplace(now + kAbortDelays[sent_count], std::move(upload));
+  }
   for (const GroundAddress destination : std::exchange(stale_routes_, {})) {
     status_format::Query query;
     byte_count += request.emplace_back(encode_query(query, destination)).payload.size();
@@ -167,6 +171,10 @@ Result<> StatusExchange::dispatch_reply(ByteView payload, TimePoint now) {
   request_credit_bytes_ = std::max(request_credit_bytes_, kRequestBytesPerReplyByte * payload.size());
   receipt_backlog_end_time_ = now + std::min<Duration>(reply.receipt_backlog_seconds() * 1s, kQueryLifetime);
   update_ground_condition(reply, now);
+  // A failed store ignores aborts, so two more follow its last report.
+  if (reply.is_store_down() || reply.deferred_query_ids_size() > 0) {
+    for (auto& [time, upload] : aborts_) upload.sent_count = std::min(upload.sent_count, std::size(kAbortDelays) - 2);
+  }
   for (const status_format::StreamReport& report : reply.streams()) {
     const auto [query, transfer] = claim_query(report.query_id());
     if (transfer == nullptr || !query.stream) continue;

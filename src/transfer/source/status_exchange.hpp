@@ -46,6 +46,7 @@ class StatusExchange {
   struct AbortedUpload {
     FileKey key;
     std::uint64_t upload_id = 0;
+    std::size_t sent_count = 0;
   };
 
   GroundQuery encode_abort(const AbortedUpload& upload) const;

@@ -105,6 +105,30 @@ TEST_F(StreamingIntakeTest, AbortIsSentFourTimesAndIsNoCancellation) {
   EXPECT_EQ(abort_count, 4);
 }
 
+TEST_F(StreamingIntakeTest, AbortOutlastsAStoreOutageAtALateContact) {
+  for (const Duration outage_duration : {Duration(8s), Duration(5min)}) {
+    contents_ = {file_.seed, file_.size};
+    start_upload();
+    copy_segments(4);
+    network_.run_for(10s);
+    ASSERT_GT(measure_tree_bytes(network_.store_disk, "store/.crossflow/staging"), 0U);
+    network_.get_sender().set_path_available(false, network_.now);
+    end_upload();
+    network_.run_for(2min);
+    for (TransferNetwork::Ground& ground : network_.grounds) {
+      ground.store_file_system->set_operation_hook([](std::string_view, const std::string&) -> Result<> {
+        return make_error(ErrorCode::Unavailable, "injected");
+      });
+    }
+    network_.get_sender().set_path_available(true, network_.now);
+    network_.run_for(outage_duration);
+    for (TransferNetwork::Ground& ground : network_.grounds) ground.store_file_system->set_operation_hook(nullptr);
+    network_.run_for(3min);
+    EXPECT_EQ(measure_tree_bytes(network_.store_disk, "store/.crossflow/staging"), 0U);
+    EXPECT_FALSE(network_.get_sender().has_unsent_aborts());
+  }
+}
+
 TEST_F(StreamingIntakeTest, FailedCommitThatTakesEffectIsDelivered) {
   stage_segments(4);
   copy_segments(kSegmentCount - 4);
