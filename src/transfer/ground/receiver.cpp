@@ -194,8 +194,7 @@ class Receiver::Implementation final : public StoreListener {
       ASSIGN_OR_RETURN(const Digest manifest_hash, to_digest(as_byte_view(query.file().manifest_hash())));
       if (scheduler_.is_store_failed(key)) {
         outbox_.add_deferral(source, query.query_id(), store_.get_store_index(key));
-        // A cancellation or an abort can free a full store.
-        if (!query.file().is_cancellation() && !query.file().is_aborted()) return {};
+        if (!query.file().is_cancellation()) return {};  // A cancellation can free a full store.
       }
       StoreQuery store_query{source,
                              query.query_id(),

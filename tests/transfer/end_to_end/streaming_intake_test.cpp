@@ -129,20 +129,6 @@ TEST_F(StreamingIntakeTest, AbortOutlastsAStoreOutageAtALateContact) {
   }
 }
 
-TEST_F(StreamingIntakeTest, AbortFreesAStoreThatRefusesWrites) {
-  stage_segments(4);
-  for (TransferNetwork::Ground& ground : network_.grounds) {
-    ground.store_file_system->set_operation_hook([](std::string_view operation, const std::string&) {
-      return operation == "write" ? make_error(ErrorCode::Io, "injected") : Result<>();
-    });
-  }
-  network_.submit_file({.file_id = "other", .size = 1000});
-  network_.run_for(2min);
-  end_upload();
-  network_.run_for(3min);
-  EXPECT_LT(measure_tree_bytes(network_.store_disk, "store/.crossflow/staging"), kSegmentBytes);
-}
-
 TEST_F(StreamingIntakeTest, FailedCommitThatTakesEffectIsDelivered) {
   stage_segments(4);
   copy_segments(kSegmentCount - 4);
