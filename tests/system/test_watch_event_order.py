@@ -1,7 +1,10 @@
 """A marker or the rename of a directory finishes no file that follows it, however closely."""
 
 import os
+import shutil
 import subprocess
+import time
+from pathlib import Path
 
 import pytest
 
@@ -62,6 +65,35 @@ def test_order_of_a_marker_and_a_file_outlasts_a_stop(fleet):
     assert list_sizes(source, directory) == []
 
 
+def test_marker_whose_event_was_dropped_covers_a_file_of_its_clock_tick(fleet):
+    source, directory = start_watch(fleet, "marker")
+    path, marker = directory / "scene", directory / "scene.done"
+    with pause_process(source.process):
+        path.touch()
+        overflow_event_queue(directory)
+        write_within_one_tick(path, marker)
+    assert list_sizes(source, directory) == [3]
+
+
+@needs_mounts
+@pytest.mark.skipif(not shutil.which("mkfs.ext4"), reason="needs e2fsprogs")
+def test_marker_covers_no_later_file_of_the_same_whole_second(fleet):
+    source, directory = add_watching_source(fleet, completion="marker")
+    image = fleet.directory / "volume.img"
+    # An inode of 128 bytes has no nanoseconds.
+    subprocess.run(["mkfs.ext4", "-q", "-I", "128", image, "8M"], check=True, capture_output=True)
+    script = 'mount -o loop "$0" "$1"; rmdir "$1/lost+found"; shift; exec "$@"'
+    source.command_prefix = ["unshare", "--mount", "sh", "-ec", script, str(image), str(directory)]
+    source.start()
+    directory = Path(f"/proc/{source.process.pid}/root{directory}")
+    wait_for_watch(source, directory)
+    time.sleep(1.02 - time.time() % 1)
+    (directory / ".done").touch()
+    time.sleep(0.6)  # Longer than settle_s. A longer delay only makes the order obvious.
+    (directory / "scene").write_bytes(bytes(3))
+    assert list_sizes(source, directory) == []
+
+
 @needs_mounts
 @unobserved_order
 def test_marker_does_not_cover_a_later_file_of_an_unwatched_directory(fleet):
@@ -96,6 +128,45 @@ def test_rename_of_a_directory_finishes_no_later_file(fleet, previous_name, is_w
                        later_path.stat().st_ctime_ns > directory.stat().st_ctime_ns)
     wait_until(lambda: list_transfers(source))  # The probe of list_sizes() changes the parent directory.
     assert list_sizes(source, directory) == [5]
+
+
+@pytest.mark.parametrize("change, sizes", [("touch", [5]), ("touch -m", []), ("truncate --size=7", [])])
+def test_only_a_write_voids_the_rename_of_a_directory(fleet, change, sizes):
+    source, directory = start_watch(fleet)
+    path = directory / "pass/scene"
+    with pause_process(source.process):
+        (directory / "pass.tmp").mkdir()
+        (directory / "pass.tmp/scene").write_bytes(bytes(5))
+        (directory / "pass.tmp").rename(path.parent)
+        if subprocess.check_output(["stat", "--format=%W", path]).strip() == b"0":
+            pytest.skip("needs a volume with birth times")
+        wait_until(lambda: subprocess.run([*change.split(), path], check=True) and
+                   path.stat().st_ctime_ns > directory.stat().st_ctime_ns)
+    wait_until(lambda: list_transfers(source) or "scene" in str(source.get_report()["watches"][0]["entries"]))
+    assert list_sizes(source, directory) == sizes
+
+
+@pytest.mark.parametrize("later_name, is_watched", [
+    ("index", True), ("band/index", True), pytest.param("index", False, marks=pytest.mark.xfail(
+        strict=True, raises=AssertionError, reason="without events, it equals a file that was begun in place"))])
+def test_rename_after_that_of_its_directory_finishes_a_file(fleet, later_name, is_watched):
+    source, directory = start_watch(fleet)
+    previous_path, path = directory / "pass.tmp", directory / "pass"
+    if is_watched:
+        previous_path.mkdir()
+        wait_for_watch(source, directory)
+    with pause_process(source.process):
+        previous_path.mkdir(exist_ok=True)
+        previous_path.rename(path)
+        wait_until(lambda: time.time_ns() > directory.stat().st_ctime_ns + 20_000_000)  # Beyond its clock tick.
+        component, *descendants = later_name.split("/")
+        later_path = path.joinpath(f"{component}.tmp", *descendants)
+        later_path.parent.mkdir(exist_ok=True)
+        later_path.write_bytes(bytes(3))
+        (path / f"{component}.tmp").rename(path / component)
+        (path / "log").write_bytes(bytes(5))
+    wait_until(lambda: "pass/log" in str(source.get_report()["watches"][0]["entries"]))
+    assert list_sizes(source, directory) == [3]
 
 
 def test_directory_with_the_name_of_a_marker_is_ignored(fleet):

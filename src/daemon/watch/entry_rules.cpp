@@ -38,8 +38,11 @@ std::optional<struct stat> read_entry_status(const WatchSettings& settings, cons
 }
 
 std::optional<FileTimes> read_file_times(const WatchSettings& settings, const std::string& name) {
+  return read_file_times(settings.directory + '/' + name);
+}
+
+std::optional<FileTimes> read_file_times(const std::string& path) {
   struct statx status{};
-  const std::string path = settings.directory + '/' + name;
   if (statx(AT_FDCWD, path.c_str(), AT_SYMLINK_NOFOLLOW, STATX_BASIC_STATS | STATX_BTIME, &status) != 0 ||
       !S_ISREG(status.stx_mode))
     return std::nullopt;

@@ -22,6 +22,7 @@ std::optional<struct stat> read_entry_status(const WatchSettings& settings, cons
 
 /// Returns nullopt unless the entry is a regular file.
 std::optional<FileTimes> read_file_times(const WatchSettings& settings, const std::string& name);
+std::optional<FileTimes> read_file_times(const std::string& path);
 
 /// Returns true if it has removed the directory.
 bool remove_empty_directory(const WatchSettings& settings, const std::string& name);

@@ -30,6 +30,13 @@ std::optional<std::pair<std::uint32_t, std::uint32_t>> find_device(const std::st
   return std::pair(status.stx_dev_major, status.stx_dev_minor);
 }
 
+void update_later_names(IgnoredDirectories::LaterNames& names, const InotifyEvent& event) {
+  names.erase(event.name);
+  if (names.size() >= kMaxLaterNames) return;
+  if ((event.mask & IN_CREATE) != 0) names.emplace(event.name, std::nullopt);
+  if ((event.mask & IN_MOVED_TO) != 0) names.emplace(event.name, event);
+}
+
 }  // namespace
 
 void IgnoredDirectories::add_tree(const std::string& name) {
@@ -61,11 +68,12 @@ void IgnoredDirectories::remove_moved_directories() {
   });
 }
 
-std::set<std::string> IgnoredDirectories::list_later_names(const std::optional<FileIdentity>& directory) const {
+IgnoredDirectories::LaterNames IgnoredDirectories::list_later_names(
+    const std::optional<FileIdentity>& directory) const {
   for (const int watch : moved_watches_) {
     const auto entry = directories_.find(watch);
     if (entry != directories_.end() && entry->second.identity == directory)
-      return entry->second.later_names.value_or(std::set<std::string>());
+      return entry->second.later_names.value_or(LaterNames());
   }
   return {};
 }
@@ -88,8 +96,7 @@ bool IgnoredDirectories::read_changes(const FileHandler& handle_file) {
         renamed_watches_.insert(watch);
       }
     }
-    if ((event.mask & IN_CREATE) != 0 && state.later_names && state.later_names->size() < kMaxLaterNames)
-      state.later_names->insert(event.name);
+    if (state.later_names) update_later_names(*state.later_names, event);
     if ((event.mask & IN_IGNORED) != 0) {
       set_kind(state, Kind::Removed);
       directories_.erase(directory);

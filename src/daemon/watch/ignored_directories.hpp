@@ -2,6 +2,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <set>
 #include <unordered_map>
 
@@ -17,6 +18,8 @@ class IgnoredDirectories {
  public:
   /// Gets the IN_CREATE and IN_MOVED_FROM events of anything but a directory.
   using FileHandler = std::function<void(const std::string& name, const InotifyEvent& event)>;
+  /// Has the IN_MOVED_TO event of each name that a rename has added.
+  using LaterNames = std::map<std::string, std::optional<InotifyEvent>>;
 
   explicit IgnoredDirectories(std::string root) : root_(std::move(root)) {}
 
@@ -26,8 +29,8 @@ class IgnoredDirectories {
   void mark_moved_tree(const std::string& name);
   /// Call it at the end of each read of the tree's events.
   void remove_moved_directories();
-  /// Returns the names that were created in `directory` after it or an ancestor had been renamed.
-  [[nodiscard]] std::set<std::string> list_later_names(const std::optional<FileIdentity>& directory) const;
+  /// Returns the names that were added to `directory` after it or an ancestor had been renamed.
+  [[nodiscard]] LaterNames list_later_names(const std::optional<FileIdentity>& directory) const;
   /// Returns false if it can have missed an event.
   bool read_changes(const FileHandler& handle_file);
   /// Readable when read_changes() has work. Negative until the first directory is watched.
@@ -39,8 +42,8 @@ class IgnoredDirectories {
     std::string prefix;
     Kind kind = Kind::Removed;
     std::optional<FileIdentity> identity;
-    std::optional<std::set<std::string>> later_names;  ///< Set once the queue has shown its rename, or an ancestor's.
-    bool is_rename_old = false;                        ///< That was before the current read.
+    std::optional<LaterNames> later_names;  ///< Set once the queue has shown its rename, or an ancestor's.
+    bool is_rename_old = false;             ///< That was before the current read.
   };
 
   void add_directories(const std::string& name, Kind kind);

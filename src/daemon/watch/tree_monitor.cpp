@@ -25,10 +25,13 @@ TreeObserver::Change get_change(std::uint32_t mask) {
 
 /// A file that is ahead of the clock was written before a backward step.
 bool is_written_after(const std::string& path, Duration time) {
-  struct stat status{};
-  return lstat(path.c_str(), &status) == 0 && S_ISREG(status.st_mode) &&
-         std::min(to_duration(status.st_mtim), to_duration(status.st_ctim)) > time &&
-         to_duration(status.st_ctim) <= std::chrono::system_clock::now().time_since_epoch() + kMaxClockSkew;
+  const std::optional<FileTimes> times = read_file_times(path);
+  if (!times) return false;
+  // Unlike a write, `touch` also sets the access time. So does a creation, which only the birth time excludes.
+  if (times->access_time == times->modification_time && times->birth_time.value_or(Duration::max()) <= time)
+    return false;
+  return std::min(times->modification_time, times->change_time) > time &&
+         times->change_time <= std::chrono::system_clock::now().time_since_epoch() + kMaxClockSkew;
 }
 
 }  // namespace
@@ -84,7 +87,7 @@ bool TreeMonitor::scan_directory(const std::string& name, TreeObserver& observer
   } else if (errno == ENOSPC) {
     result = make_error(ErrorCode::NoSpace, "only scans find new files here; raise fs.inotify.max_user_watches");
   }
-  std::set<std::string> later_names;
+  IgnoredDirectories::LaterNames later_names;
   if (rename != nullptr) {
     read_ignored_directories(observer);  // The new watch reports each creation that follows this read.
     later_names = ignored_directories_.list_later_names(find_file_identity(path));
@@ -98,9 +101,9 @@ bool TreeMonitor::scan_directory(const std::string& name, TreeObserver& observer
     const bool is_directory = !entry->is_symlink(type_error) && entry->is_directory(type_error);
     const bool is_ignored = is_directory && is_ignored_(entry_name);
     if (is_ignored) ignored_directories_.add_tree(entry_name);
-    if (rename != nullptr &&
-        (later_names.contains(entry->path().filename()) || is_written_after(entry->path(), rename->latest_time))) {
-      rename->later_names.push_back(entry_name);
+    const auto later = later_names.find(entry->path().filename());
+    if (rename != nullptr && (later != later_names.end() || is_written_after(entry->path(), rename->latest_time))) {
+      rename->later_names[entry_name] = later == later_names.end() ? std::nullopt : later->second;
     } else if (is_directory && !is_ignored) {
       is_complete &= scan_directory(entry_name, observer, rename);
     } else if (rename != nullptr) {
@@ -124,7 +127,14 @@ void TreeMonitor::scan_renamed_directory(const std::string& name, const std::str
   DirectoryRename rename{previous_name, has_time ? to_duration(parent.st_ctim) : Duration::max()};
   scan_directory(name, observer, &rename);
   if (rename.later_names.empty()) observer.on_renamed_directory(name, previous_name);
-  for (const std::string& later_name : rename.later_names) scan_entry(later_name, observer);
+  for (const auto& [later_name, event] : rename.later_names) {
+    // After an overflow, another file can have replaced the renamed one.
+    if (event && uncertain_read_count_ == 0) {
+      handle_event(later_name, event->mask, event->cookie, observer);
+    } else {
+      scan_entry(later_name, observer);
+    }
+  }
 }
 
 bool TreeMonitor::read_changes(TreeObserver& observer) {

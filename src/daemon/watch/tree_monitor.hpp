@@ -65,8 +65,8 @@ class TreeMonitor {
  private:
   struct DirectoryRename {
     std::string previous_name;
-    Duration latest_time;                  ///< At which the rename can have happened.
-    std::vector<std::string> later_names;  ///< Of the entries that were created or written after it.
+    Duration latest_time;                        ///< At which the rename can have happened.
+    IgnoredDirectories::LaterNames later_names;  ///< Of the entries that were created or written after it.
   };
 
   TreeMonitor(std::string root, NameFilter is_ignored, FileDescriptor descriptor);

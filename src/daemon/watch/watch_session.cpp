@@ -39,6 +39,12 @@ constexpr const char* kAmbiguousMarkerReason =
     "its marker may precede its last write, because their attributes or the clock have changed; create the marker "
     "again, or run 'crossflow fleet send-watched'";
 
+/// Returns true if a volume with timestamps in whole seconds can still give `time` to a write. FAT rounds down to 2 s.
+bool is_current_coarse_time(const timespec& time) {
+  const Duration age = std::chrono::system_clock::now().time_since_epoch() - to_duration(time);
+  return time.tv_nsec == 0 && age >= 0s && age < 2100ms;
+}
+
 class WatchSession final : private TreeObserver {
  public:
   /// `settings.directory` must be a canonical path.
@@ -392,9 +398,11 @@ class WatchSession final : private TreeObserver {
       declarations_.save_marker_order(name, *status, make_earlier_marker_filter(name));
   }
 
+  /// A marker without an event is not earlier: its event can be unread or dropped.
   [[nodiscard]] Declarations::MarkerFilter make_earlier_marker_filter(const std::string& name) const {
     return [this, number = get_event_number(name)](const std::string& marker_name) {
-      return get_event_number(marker_name) < number;
+      const std::uint64_t marker_number = get_event_number(marker_name);
+      return marker_number > 0 && marker_number < number;
     };
   }
 
@@ -440,6 +448,7 @@ class WatchSession final : private TreeObserver {
       schedule_check(entry, now + get_declared_settle_time());
       if (!std::exchange(entry->second.has_scanned_target, true)) monitor_.scan_entry(*target, *this);
       if (has_skipped_files_ || has_entry_within(pending_, *target, name)) return;
+      if (is_current_coarse_time(status->st_mtim)) return;  // Only its event_number orders a file with this time.
       if (status_.has_rejected_entry(*target, name)) return erase_entry(entry);
     }
     start_submission(entry, *status, now);
