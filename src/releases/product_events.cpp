@@ -21,16 +21,32 @@ Result<> check_file_store(DeliveryStore& store, const FileKey& key) {
   });
 }
 
-/// `replaced_ids` maps a file ID to the one that it replaces.
+/// `replaced_ids` maps a file ID to the one that it replaces, and `names` to its name. A file that was not delivered
+/// can have replaced a member itself, so its replacement counts as one with any member of the same name.
 std::size_t count_distinct_files(const std::vector<std::string>& file_ids,
-                                 const std::map<std::string, std::string>& replaced_ids) {
-  std::set<std::string> original_ids;
-  for (std::string file_id : file_ids) {
+                                 const std::map<std::string, std::string>& replaced_ids,
+                                 const std::map<std::string, std::string>& names) {
+  std::map<std::string, std::set<std::string>> names_by_original_id;
+  for (const std::string& member_id : file_ids) {
+    std::string file_id = member_id;
     for (std::size_t depth = 0; depth < replaced_ids.size() && replaced_ids.contains(file_id); ++depth)
       file_id = replaced_ids.at(file_id);
-    original_ids.insert(file_id);
+    std::set<std::string>& chain_names = names_by_original_id[file_id];
+    if (names.contains(member_id)) chain_names.insert(names.at(member_id));
   }
-  return original_ids.size();
+  std::size_t file_count = 0;
+  std::set<std::string> counted_names;
+  for (const std::string& file_id : file_ids) {
+    auto chain = names_by_original_id.extract(file_id);
+    if (!chain) continue;
+    ++file_count;
+    counted_names.merge(chain.mapped());
+  }
+  for (auto& [original_id, chain_names] : names_by_original_id) {
+    counted_names.merge(chain_names);  // It leaves the duplicates in chain_names.
+    if (chain_names.empty()) ++file_count;
+  }
+  return file_count;
 }
 
 }  // namespace
@@ -53,6 +69,7 @@ Result<> ProductEvents::read_members(const Product& product, std::size_t min_fil
   ASSIGN_OR_RETURN(members.file_ids, context_.records.list_entries(context_.get_key(product_id, "members")));
   if (members.file_ids.size() < min_file_count) return {};
   std::map<std::string, std::string> replaced_ids;
+  std::map<std::string, std::string> names;
   for (const std::string& file_id : members.file_ids) {
     ASSIGN_OR_RETURN(const auto record, context_.store.read_record({context_.tenant, file_id}));
     if (!record) RETURN_IF_ERROR(check_file_store(context_.store, {context_.tenant, file_id}));
@@ -61,10 +78,11 @@ Result<> ProductEvents::read_members(const Product& product, std::size_t min_fil
     members.product =
         std::max(members.product, Product{product_id, find_product(release).value_or(Product()).file_count});
     members.last_release_time = std::max(members.last_release_time, release.release_time);
+    names[file_id] = release.name;
     if (release.metadata.contains(kReplacedIdKey)) replaced_ids[file_id] = release.metadata.at(kReplacedIdKey);
   }
   RETURN_IF_ERROR(context_.check_store());
-  members.distinct_count = count_distinct_files(members.file_ids, replaced_ids);
+  members.distinct_count = count_distinct_files(members.file_ids, replaced_ids, names);
   members.has_only_replacements = replaced_ids.size() == members.file_ids.size();
   members_ = std::move(members);
   return {};

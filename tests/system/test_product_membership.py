@@ -39,6 +39,25 @@ def test_replacement_of_a_replacement_has_a_new_id(site):
         file_ids.append(first["file_id"])
 
 
+@pytest.mark.parametrize("replacement_name, last_options", [
+    ("blue", []), ("blue", ["--replaces", "lost"]), pytest.param("blue-2", [], marks=pytest.mark.xfail(
+        strict=True, raises=AssertionError, reason="no released record links the replacement to the member"))])
+def test_replacement_of_an_undelivered_replacement_completes_no_product(fleet, replacement_name, last_options):
+    def deliver_member(name, *options):
+        (fleet.directory / name).write_text("contents")
+        metadata = "--metadata", "crossflow.product=order", "--metadata", "crossflow.product_file_count=2"
+        source.send_files("--wait", *metadata, *options, fleet.directory / name)
+        return run_crossflow("releases", "deliver", "--store", fleet.store_directory, "--tenant", TENANT,
+                             "--to", fleet.directory / "inbox").stdout
+
+    source = fleet.add_chain()
+    fleet.start_nodes()
+    (fleet.directory / "inbox").mkdir()
+    assert "completed" not in deliver_member("blue")
+    assert "completed" not in deliver_member(replacement_name, "--replaces", "cancelled-replacement")
+    assert "completed" in deliver_member("red", *last_options)
+
+
 def test_resent_copy_of_a_changed_member_completes_no_product(fleet):
     def send_member(node, file_id, contents, exit_code=0):
         metadata = "--metadata", "crossflow.product=order", "--metadata", "crossflow.product_file_count=2"
