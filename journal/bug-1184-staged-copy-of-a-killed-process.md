@@ -10,3 +10,5 @@
 - **Cost:** one listing of the staging directory for each copy, and one for each expiry.
 - **Tests:** `test_concurrent_process_that_is_killed_leaves_no_staged_copy`, `test_concurrent_process_that_is_killed_leaves_no_upload` and
   `test_copy_that_is_staged_after_its_delivery_expires_with_the_records`.
+- **Still open:** a late copy with a directory of its own stays, because finding it needs a listing of the whole destination for each file.
+  `test_late_copy_with_a_directory_of_its_own_expires_with_the_records` is expected to fail.

@@ -10,3 +10,5 @@
   `test_destination_is_replaced_after_an_interrupted_copy` is expected to fail.
 - **Cost:** the volume is busy, and cannot be unmounted, while the process has an unpublished copy there.
 - **Test:** `test_destination_is_replaced_while_a_copy_is_staged`.
+- **Also open:** a tenant with the delivery's user who deletes the previous directory also deletes its staged copies, which then need `--again`. A second process
+  may have published such a copy, so staging it again could repeat it. `test_previous_destination_is_removed_with_a_staged_copy` is expected to fail.

@@ -1,13 +1,17 @@
-# `usage` halves the entitlement of unconnected ground nodes (open)
+# `usage` halved the entitlement of unconnected ground nodes
 
 - **Found by:** the tester of the clients, a model, with two satellites that each had their own station and ground node, and one store.
 - **Symptom:** `SIZE` was 60 MB, and `ENTITLED` 29 to 33 MB.
-- **Cause:** each slot of 5 minutes keeps the largest of the nodes' sums, which assumes that one node hears all satellites.
-- **Not fixed.** These designs were compared by reasoning, and none was built:
+- **Cause:** each slot of 5 minutes kept the largest of the nodes' sums, which assumed that one node hears all satellites.
+- **Fix:** each process also records a sum for each group of satellites, with its members. A reader merges the groups of a slot that share a member, takes
+  the largest sum of one node in each, and adds those. All groups with a link to an unheard node are merged too, because they may be one. The earlier record
+  remains as a lower bound, for older nodes and readers.
+- **Rejected options:**
   - Adding the sums of nodes whose sets of satellites are disjoint falls back to the maximum in each slot with a handover.
   - A sum for each station, such as a group's lowest downlink, counts twice whenever two nodes have different reports. That would make the usual
     fleet, whose answer is right, wrong.
-  - A sum for each group of satellites, with its members, never counts twice. It needs a new record for each node, with a line for each tenant, group and slot.
-    This one is left to try.
-- **Cost:** none.
-- **Test:** `test_entitlements_of_unconnected_ground_nodes_add_up`, which is expected to fail.
+- **Still open:** nodes that exchange a satellite within a slot count only the larger sum. Adding sums of different times would count a short share twice if
+  two clocks differ. `HandoverBetweenUnconnectedGroundNodesLosesNothingOfItsSlot` is expected to fail.
+- **Cost:** one more record for each process and day, which is rewritten every 10 s while a tenant has a share, and which `usage` reads.
+- **Tests:** `test_entitlements_of_unconnected_ground_nodes_add_up`, `OnlyGroupsWithoutACommonSatelliteAddUpAcrossGroundNodes`
+  and `GroupWithALinkToAnUnheardNodeMayExtendBeyondItsMembers`.

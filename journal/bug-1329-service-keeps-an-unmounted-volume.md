@@ -1,10 +1,16 @@
-# The delivery service keeps a volume that its host has unmounted (open)
+# The delivery service kept a volume that its host had unmounted
 
 - **Found by:** the tester of the operator's tools, a model, with the service's mounts made by `unshare`.
 - **Symptom:** after a successful `umount`, files were still delivered to that volume, and `--remove-after` removed them from the store. Each copy is
   complete and synced there, but the manual says that they wait.
 - **Cause:** the bind mount of `ReadWritePaths=` is a child of the volume's mount, and an unmount does not propagate to a mount with children.
-- **No fix in the process is possible:** its mount table is the same before and after the unmount, and `ProtectProc=invisible` hides the host's.
-  The manual and the unit now name the mount point's parent, with which the unmount propagates.
-- **Cost:** the service can write to all of that parent that its user may.
-- **Test:** `test_service_delivers_nothing_after_an_unmount` passes with the parent, and is expected to fail with a directory on the volume.
+- **Fix:** the service's mount is a slave of the host's, and loses the field `master:` in /proc/self/mountinfo when the host unmounts the last mount of that
+  peer group. Each copy checks that, and under the unit the process exits within a second, so that the next start has the host's mounts.
+- **Rejected options:** `RequiresMountsFor=` and `BindsTo=` need the volume's path, which a packaged unit lacks. systemd.exec(5) has no setting that makes a
+  path writable without a bind mount, so the only other change of the unit is to drop `ProtectSystem=strict`. Refusing every mount without a master would
+  refuse a volume that is private on the host.
+- **Still open:** a second mount of the host in that peer group keeps the master, and an unmount before the process's first read looks like a private mount.
+  The mount table then shows nothing, and `ProtectProc=invisible` hides the host's. Naming the mount point's parent avoids both.
+- **Cost:** one read of the mount table for each check of the destination, and two a second. An unmount, or `mount --make-private`, restarts the service.
+- **Tests:** `test_running_delivery_copies_nothing_after_an_unmount` and `test_delivery_service_exits_after_an_unmount`, with mounts that `unshare` makes; systemd
+  itself was not run. One case of the first, and one of `test_service_delivers_nothing_after_an_unmount`, are expected to fail.

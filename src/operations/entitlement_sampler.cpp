@@ -37,14 +37,41 @@ std::map<std::uint32_t, Component> find_components(const FleetSnapshot& snapshot
   return components;
 }
 
+/// Returns the IDs of the nodes that are known to be no satellites, and of the satellites with a current report.
+std::set<std::uint32_t> find_known_ids(const FleetSnapshot& snapshot) {
+  std::set<std::uint32_t> ids;
+  for (const NodeTelemetry& node : snapshot.nodes) {
+    const auto role = static_cast<Role>(node.summary->role());
+    if (role != Role::Satellite || snapshot.time <= node.stale_time) ids.insert(node.summary->id());
+    // A station's first report can follow that of its satellite.
+    for (const telemetry::Summary::Link& link : node.summary->links()) {
+      if (role == Role::Ground && link.has_peer_id()) ids.insert(link.peer_id());
+    }
+  }
+  return ids;
+}
+
+std::set<std::uint32_t> list_member_ids(const Component& satellites, const std::set<std::uint32_t>& known_ids) {
+  std::set<std::uint32_t> ids;
+  for (const NodeTelemetry* node : satellites) {
+    ids.insert(node->summary->id());
+    for (const telemetry::Summary::Link& link : node->summary->links()) {
+      if (link.is_usable() && !known_ids.contains(link.peer_id())) ids.insert(GroupEntitlements::kUnknownSatellite);
+    }
+  }
+  return ids;
+}
+
 }  // namespace
 
-std::map<std::string, double> EntitlementSampler::sample_bytes(const FleetSnapshot& snapshot) {
+EntitlementSample EntitlementSampler::sample_bytes(const FleetSnapshot& snapshot) {
   const TimePoint now = snapshot.time;
   const Duration interval = std::min(kMaxShareAge, now - std::exchange(sample_time_, now).value_or(now));
   auto earlier_bytes = std::exchange(unconfirmed_bytes_, {});
-  std::map<std::string, double> bytes;
+  const std::set<std::uint32_t> known_ids = find_known_ids(snapshot);
+  EntitlementSample sample;
   for (auto& [root_id, satellites] : find_components(snapshot)) {
+    TenantBytes& bytes = sample.emplace_back(list_member_ids(satellites, known_ids)).bytes;
     // Each satellite with a tenant's data reports its share in the whole component, so the newest report counts.
     std::ranges::stable_sort(satellites, std::greater(), &NodeTelemetry::summary_time);
     std::map<std::string, const NodeTelemetry*> newest_nodes;
@@ -59,7 +86,7 @@ std::map<std::string, double> EntitlementSampler::sample_bytes(const FleetSnapsh
       }
     }
   }
-  return bytes;
+  return sample;
 }
 
 }  // namespace crossflow

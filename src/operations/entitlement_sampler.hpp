@@ -4,6 +4,7 @@
 #include <map>
 #include <string>
 
+#include "base/entitlement_sample.hpp"
 #include "base/time.hpp"
 
 namespace crossflow {
@@ -13,7 +14,7 @@ struct FleetSnapshot;
 class EntitlementSampler {
  public:
   /// Returns the bytes to which its share has entitled each tenant since the previous call. Call it periodically.
-  std::map<std::string, double> sample_bytes(const FleetSnapshot& snapshot);
+  EntitlementSample sample_bytes(const FleetSnapshot& snapshot);
 
  private:
   OptionalTime sample_time_;

@@ -104,15 +104,17 @@ void FleetTable::update_summary(const std::string& name, const std::string& payl
   if (!node.summary->has_details()) update_details(name, "", creation_time);
 }
 
-std::map<std::string, double> FleetTable::sample_entitlements(TimePoint now) {
-  std::map<std::string, double> bytes;
-  for (const auto& [name, byte_count] : entitlement_sampler_.sample_bytes(get_snapshot(now))) {
-    TenantCounters* const counters = find_or_add_counters(name);
-    if (counters == nullptr) continue;
-    bytes[name] = byte_count;
-    counters->entitled_bytes += byte_count;
+EntitlementSample FleetTable::sample_entitlements(TimePoint now) {
+  EntitlementSample sample = entitlement_sampler_.sample_bytes(get_snapshot(now));
+  for (GroupEntitlements& group : sample) {
+    for (const auto& [name, byte_count] : std::exchange(group.bytes, {})) {
+      TenantCounters* const counters = find_or_add_counters(name);
+      if (counters == nullptr) continue;
+      group.bytes[name] = byte_count;
+      counters->entitled_bytes += byte_count;
+    }
   }
-  return bytes;
+  return sample;
 }
 
 TenantCounters* FleetTable::find_or_add_counters(const std::string& tenant) {

@@ -54,7 +54,7 @@ class FleetTable final : public OperationsEndpoint {
   /// Adds the nodes of a result of encode_fleet_table() that have no report here. Ignores damaged input.
   void add_stored_reports(ByteView encoded, TimePoint now);
   /// Returns the bytes to which its share has entitled each tenant since the previous call. Call it periodically.
-  std::map<std::string, double> sample_entitlements(TimePoint now);
+  EntitlementSample sample_entitlements(TimePoint now);
   /// Omits the nodes whose key is revoked.
   [[nodiscard]] FleetSnapshot get_snapshot(TimePoint now) const;
   /// Asks all satellites unless recent telemetry lists the file. An empty tenant selects all tenants.

@@ -144,6 +144,8 @@ Result<> deliver_releases(const ReleaseOptions& options) {
   if (!options.tenant || (!options.destination && !options.webhook_url))
     return make_error(ErrorCode::InvalidArgument, "give --tenant, and --to or --webhook or both");
   RETURN_IF_ERROR(validate_tenant_name(*options.tenant));
+  const std::jthread mount_monitor = start_detached_mount_monitor(
+      [](const std::string& reason) { fmt::print(stderr, "crossflow: warning: {}; restarting\n", reason); });
   std::size_t failure_count = 0;
   ASSIGN_OR_RETURN(DeliveryLoopSettings settings, make_settings(options, failure_count));
   ReleaseOptions store_options = options;

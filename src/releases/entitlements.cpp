@@ -5,6 +5,7 @@
 #include "base/field_parser.hpp"
 #include "base/timestamp.hpp"
 #include "crypto/secure_random.hpp"
+#include "releases/entitlement_groups.hpp"
 #include "storage/rollback_detection/store_check.hpp"
 #include "storage/store_backends/open_store.hpp"
 
@@ -12,57 +13,62 @@ namespace crossflow {
 namespace {
 
 constexpr const char* kEntitlementArea = "entitlements";
-constexpr std::uint32_t kSlotSeconds = 300;
+/// Has the records DATE.NODE.NONCE.
+constexpr const char* kGroupArea = "entitlement-groups";
 constexpr Duration kWriteInterval = 10s;
-
-struct Slot {
-  std::uint64_t byte_count = 0;
-  // The Unix times of the first and the last sample.
-  std::uint32_t first_s = 0;
-  std::uint32_t last_s = 0;
-
-  auto operator<=>(const Slot&) const = default;
-};
-/// By tenant and slot number.
-using DaySlots = std::map<std::pair<std::string, std::uint32_t>, Slot>;
 
 std::string format_date(WallTime time) { return format_timestamp(time).substr(0, std::size("YYYY-MM-DD") - 1); }
 
-/// Each line is "FIRST_S LAST_S BYTE_COUNT TENANT".
-Result<> visit_slots(StoreBackend& records, const std::string& date,
-                     const std::function<void(const std::string& tenant, const Slot&)>& visit) {
+Result<DaySlots> read_shared_slots(StoreBackend& records, const std::string& date) {
   ASSIGN_OR_RETURN(const auto text, records.read_record(fmt::format("{}/{}", kEntitlementArea, date)));
+  DaySlots slots;
   for (std::string_view lines = text ? *text : std::string_view(); !lines.empty();) {
     std::string_view line = take_field(lines, '\n');
-    Slot slot;
-    if (!take_number(line, ' ', slot.first_s) || !take_number(line, ' ', slot.last_s) ||
-        !take_number(line, ' ', slot.byte_count) || slot.first_s > slot.last_s)
+    EntitlementSlot slot;
+    if (!slot.take_fields(line))
       return make_error(ErrorCode::Corrupt, "the store's record {}/{} is damaged", kEntitlementArea, date);
-    visit(std::string(line), slot);
+    EntitlementSlot& largest_slot = slots[{std::string(line), slot.first_s / kEntitlementSlotSeconds}];
+    largest_slot = std::max(largest_slot, slot);
   }
-  return {};
+  return slots;
+}
+
+/// `names` are the entries of kGroupArea.
+Result<DaySlots> read_group_slots(StoreBackend& records, const std::string& date, std::span<const std::string> names) {
+  EntitlementGroups groups;
+  for (const std::string& name : names) {
+    if (!name.starts_with(date + ".")) continue;
+    ASSIGN_OR_RETURN(const auto text, records.read_record(fmt::format("{}/{}", kGroupArea, name)));
+    if (!groups.add_record(name.substr(0, name.rfind('.')), text.value_or("")))
+      return make_error(ErrorCode::Corrupt, "the store's record {}/{} is damaged", kGroupArea, name);
+  }
+  return groups.sum_groups();
 }
 
 }  // namespace
 
 Result<TenantBytes> read_entitlements(StoreBackend& records, WallTime start_time, WallTime end_time) {
   ASSIGN_OR_RETURN(const auto dates, records.list_entries(kEntitlementArea));
+  ASSIGN_OR_RETURN(const auto group_names, records.list_entries(kGroupArea));
   TenantBytes bytes;
-  const auto add_slot = [&](const std::string& tenant, const Slot& slot) {
-    const WallTime slot_start(slot.first_s * 1s);
-    const WallTime slot_end(slot.last_s * 1s + 1s);
-    if (const Duration overlap = std::min(slot_end, end_time) - std::max(slot_start, start_time); overlap > 0s)
-      bytes[tenant] += static_cast<double>(slot.byte_count) * to_seconds(overlap) / to_seconds(slot_end - slot_start);
-  };
   for (const std::string& date : dates) {
-    if (date >= format_date(start_time) && date <= format_date(end_time))
-      RETURN_IF_ERROR(visit_slots(records, date, add_slot));
+    if (date < format_date(start_time) || date > format_date(end_time)) continue;
+    ASSIGN_OR_RETURN(DaySlots slots, read_shared_slots(records, date));
+    ASSIGN_OR_RETURN(const DaySlots group_slots, read_group_slots(records, date, group_names));
+    for (const auto& [key, slot] : group_slots) slots[key] = std::max(slots[key], slot);
+    for (const auto& [key, slot] : slots) {
+      const WallTime slot_start(slot.first_s * 1s);
+      const WallTime slot_end(slot.last_s * 1s + 1s);
+      if (const Duration overlap = std::min(slot_end, end_time) - std::max(slot_start, start_time); overlap > 0s)
+        bytes[key.first] +=
+            static_cast<double>(slot.byte_count) * to_seconds(overlap) / to_seconds(slot_end - slot_start);
+    }
   }
   return bytes;
 }
 
 struct EntitlementRecorder::State {
-  Result<> write_slots(const std::string& date, const DaySlots& new_slots) {
+  Result<> write_slots(const std::string& date, const DaySlots& new_slots, const StoreRecord& group_record) {
     if (!check) {
       ASSIGN_OR_RETURN(reader, open_store_backend(location, {.is_read_only = true}));
       ASSIGN_OR_RETURN(check, StoreCheck::open(*reader));
@@ -71,11 +77,8 @@ struct EntitlementRecorder::State {
     if (!writer) {
       ASSIGN_OR_RETURN(writer, open_store_backend(location, {.seed = draw_secure_seed()}));
     }
-    DaySlots slots;
-    RETURN_IF_ERROR(visit_slots(*writer, date, [&](const std::string& tenant, const Slot& stored_slot) {
-      Slot& slot = slots[{tenant, stored_slot.first_s / kSlotSeconds}];
-      slot = std::max(slot, stored_slot);
-    }));
+    RETURN_IF_ERROR(writer->replace_record(group_record.key, group_record.text));
+    ASSIGN_OR_RETURN(DaySlots slots, read_shared_slots(*writer, date));
     for (auto [key, slot] : new_slots) {
       // A sum that ended before this process's first sample, as before a restart, covers other bytes.
       if (slots.contains(key) && slots[key].last_s < slot.first_s)
@@ -85,8 +88,7 @@ struct EntitlementRecorder::State {
       slots[key] = std::max(slots[key], slot);
     }
     std::string text;
-    for (const auto& [key, slot] : slots)
-      text += fmt::format("{} {} {} {}\n", slot.first_s, slot.last_s, slot.byte_count, key.first);
+    for (const auto& [key, slot] : slots) text += slot.format_line(key.first);
     return writer->replace_record(fmt::format("{}/{}", kEntitlementArea, date), text);
   }
 
@@ -94,8 +96,11 @@ struct EntitlementRecorder::State {
   void write_days(std::uint32_t current_number) {
     std::unique_lock lock(mutex);
     for (const auto& [date, slots] : std::map(days)) {
+      const auto& [nonce, groups] = day_groups[date];
+      const std::string group_key = fmt::format("{}/{}.{}.{:016x}", kGroupArea, date, node_name, nonce);
+      const std::string group_text = groups.encode_record();
       lock.unlock();
-      const Result<> result = write_slots(date, slots);
+      const Result<> result = write_slots(date, slots, {group_key, group_text});
       lock.lock();
       for (const auto& [key, slot] : slots) {
         if (!result || key.second == current_number) continue;
@@ -104,10 +109,18 @@ struct EntitlementRecorder::State {
       }
       if (days[date].empty()) days.erase(date);
     }
+    const std::string current_date = format_date(WallTime(1s * current_number * kEntitlementSlotSeconds));
+    std::erase_if(day_groups, [&](const auto& day) { return day.first != current_date && !days.contains(day.first); });
     is_writing = false;
   }
 
+  struct DayGroups {
+    std::uint64_t nonce = draw_secure_seed();  // A clock that returns to a date starts another record.
+    EntitlementGroups groups;
+  };
+
   const std::string location;
+  const std::string node_name;
   // Only the writing thread uses these.
   std::unique_ptr<StoreBackend> reader;
   std::unique_ptr<StoreCheck> check;
@@ -116,24 +129,27 @@ struct EntitlementRecorder::State {
 
   std::mutex mutex;
   std::map<std::string, DaySlots> days;  // By date.
+  std::map<std::string, DayGroups> day_groups;
   bool is_writing = false;
 };
 
-EntitlementRecorder::EntitlementRecorder(const std::string& store_location) : state_(new State{store_location}) {}
+EntitlementRecorder::EntitlementRecorder(const std::string& store_location, const std::string& node_name)
+    : state_(new State{store_location, node_name}) {}
 
-void EntitlementRecorder::add_sample(const TenantBytes& bytes, WallTime wall_time, TimePoint now) {
+void EntitlementRecorder::add_sample(const EntitlementSample& sample, WallTime wall_time, TimePoint now) {
   const auto time_s = static_cast<std::uint32_t>(wall_time.time_since_epoch() / 1s);
   const std::lock_guard lock(state_->mutex);
-  for (const auto& [tenant, byte_count] : bytes) {
-    Slot& slot = state_->days[format_date(wall_time)]
-                     .try_emplace({tenant, time_s / kSlotSeconds}, Slot{0, time_s, time_s})
-                     .first->second;
-    slot = {slot.byte_count + static_cast<std::uint64_t>(byte_count), std::min(slot.first_s, time_s),
-            std::max(slot.last_s, time_s)};
+  const std::string date = format_date(wall_time);
+  for (const GroupEntitlements& group : sample) {
+    for (const auto& [tenant, byte_count] : group.bytes) {
+      state_->days[date][{tenant, time_s / kEntitlementSlotSeconds}].add_slot(
+          {static_cast<std::uint64_t>(byte_count), time_s, time_s});
+    }
   }
+  state_->day_groups[date].groups.add_sample(state_->node_name, sample, time_s);
   if (now < write_time_ || state_->days.empty() || std::exchange(state_->is_writing, true)) return;
   write_time_ = now + kWriteInterval;
-  std::thread(&State::write_days, state_, time_s / kSlotSeconds).detach();
+  std::thread(&State::write_days, state_, time_s / kEntitlementSlotSeconds).detach();
 }
 
 }  // namespace crossflow

@@ -1,23 +1,22 @@
-// The bytes to which the bargained shares have entitled each tenant, as one record for each day in the first store.
+// The bytes to which the bargained shares have entitled each tenant, as records for each day in the first store.
 #pragma once
 
+#include "base/entitlement_sample.hpp"
 #include "storage/store/store_backend.hpp"
 
 namespace crossflow {
 
-using TenantBytes = std::map<std::string, double>;
-
 /// Prorates the slots of 5 minutes in which the period starts and ends.
 Result<TenantBytes> read_entitlements(StoreBackend& records, WallTime start_time, WallTime end_time);
 
-/// Writes on a detached thread, so a store that hangs delays neither the node nor its exit. Every ground node observes
-/// the same shares, so each slot keeps the largest of their sums.
+/// Writes on a detached thread, so a store that hangs delays neither the node nor its exit. Each process has a record
+/// of its EntitlementGroups. A shared record, which earlier versions also use, has the largest total of one node.
 class EntitlementRecorder {
  public:
-  explicit EntitlementRecorder(const std::string& store_location);
+  EntitlementRecorder(const std::string& store_location, const std::string& node_name);
 
   /// Does not block. Call it every few seconds, with the bytes since the previous call.
-  void add_sample(const TenantBytes& bytes, WallTime wall_time, TimePoint now);
+  void add_sample(const EntitlementSample& sample, WallTime wall_time, TimePoint now);
 
  private:
   struct State;

@@ -5,6 +5,7 @@
 #include "base/posix.hpp"
 #include "base/timestamp.hpp"
 #include "releases/line_sorter.hpp"
+#include "releases/open_log_ends.hpp"
 #include "releases/release_feed.hpp"
 #include "releases/release_selection.hpp"
 #include "releases/time_options.hpp"
@@ -107,6 +108,10 @@ Result<> print_release_log(DeliveryStore& store, ReleaseOptions options) {
   }
   ASSIGN_OR_RETURN(const auto start_time, parse_time_option("--since", options.start_time));
   ASSIGN_OR_RETURN(ReleaseFeed feed, ReleaseFeed::open(options, position));
+  // A cursor that has a position lists every later entry, whatever its time.
+  const WallTime checked_time = position.value_or("").empty() ? start_time.value_or(WallTime()) : WallTime();
+  const Result<> log_ends = check_open_log_ends(options, checked_time, WallTime::max());
+  if (!log_ends && options.should_follow) fmt::print(stderr, "crossflow: warning: {}\n", log_ends.error().message);
   for (std::string last_warning;;) {
     const auto releases = feed.read_releases();
     if (!options.should_follow) RETURN_IF_ERROR(releases);
@@ -120,7 +125,7 @@ Result<> print_release_log(DeliveryStore& store, ReleaseOptions options) {
       RETURN_IF_ERROR(replace_file(file_system, *options.cursor_path, as_byte_view(cursor)));
     }
     if (releases && !releases->empty()) continue;
-    if (!options.should_follow) return feed.check_completeness();
+    if (!options.should_follow) return feed.check_completeness().and_then([&] { return log_ends; });
     std::this_thread::sleep_for(ReleaseFeed::kPollInterval);
   }
 }

@@ -48,6 +48,10 @@ Result<> MountCheck::check_directory(const std::string& directory) {
     return make_errno_error(ErrorCode::Io, "cannot read /proc/self/mountinfo");
   const std::string path = escape_mount_path(directory);
   const std::string mount_point = find_mount_point(mount_table, path);
+  for (const std::string& detached_path : detached_mounts_.list_detached_mounts()) {
+    if (contains_path(detached_path, path))
+      return make_error(ErrorCode::Io, "the host has unmounted {}; restart this process", detached_path);
+  }
   const std::lock_guard lock(mutex_);
   if (accepted_paths_ == std::pair(path, mount_point)) return {};
   RETURN_IF_ERROR(check_store_());

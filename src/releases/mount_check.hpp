@@ -2,6 +2,7 @@
 #pragma once
 
 #include "releases/tenant_delivery.hpp"
+#include "storage/file_system/detached_mounts.hpp"
 
 namespace crossflow {
 
@@ -15,13 +16,15 @@ class MountCheck {
   explicit MountCheck(const DeliveryContext& context)
       : records_(context.records), check_store_(context.check_store), key_("delivery-mounts/" + context.tenant) {}
 
-  /// Fails if the canonical `directory` is at or below a recorded mount point that has no volume now.
+  /// Fails if the canonical `directory` is at or below a recorded mount point that has no volume now, or below
+  /// one that the host has unmounted since the construction.
   Result<> check_directory(const std::string& directory);
 
  private:
   StoreBackend& records_;
   const std::function<Result<>()> check_store_;
   const std::string key_;
+  const DetachedMountCheck detached_mounts_;
   std::mutex mutex_;
   std::pair<std::string, std::string> accepted_paths_;  // A directory and its mount point.
 };

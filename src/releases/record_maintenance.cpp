@@ -16,7 +16,8 @@ Result<> update_usage_index(const std::vector<std::string>& stores) {
   // The empty period reads no totals.
   ASSIGN_OR_RETURN(
       const UsageReport report,
-      read_usage_report({.stores = stores, .prints_losses = false, .start_time = "0s", .min_usage_update_count = 1}));
+      read_usage_report({.stores = stores, .prints_losses = false, .start_time = "0s", .min_usage_update_count = 1},
+                        /*checks_log_ends=*/false));
   return report.completeness;
 }
 

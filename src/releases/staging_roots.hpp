@@ -17,7 +17,8 @@ class StagingRoots {
 
   /// Consecutive copies in one directory share a descriptor.
   void add_root(const std::string& copy_name, FileDescriptor root);
-  /// Returns null unless `copy_name` has been added.
+  /// Returns null unless `copy_name` has been added. Forgets a directory whose volume or handle is gone for good,
+  /// because a new mount can have the copy.
   Root find_root(const std::string& copy_name);
   void remove_roots(const std::string& name_prefix);
 

@@ -9,6 +9,7 @@
 #include "base/timestamp.hpp"
 #include "crypto/secure_random.hpp"
 #include "releases/entitlements.hpp"
+#include "releases/open_log_ends.hpp"
 #include "releases/release_selection.hpp"
 #include "releases/time_options.hpp"
 #include "releases/usage_index.hpp"
@@ -16,7 +17,7 @@
 
 namespace crossflow {
 
-Result<UsageReport> read_usage_report(const ReleaseOptions& options) {
+Result<UsageReport> read_usage_report(const ReleaseOptions& options, bool checks_log_ends) {
   ASSIGN_OR_RETURN(const auto store, open_selected_store(options));
   ASSIGN_OR_RETURN(const auto start_option, parse_time_option("--since", options.start_time));
   ASSIGN_OR_RETURN(const auto end_option, parse_time_option("--until", options.end_time));
@@ -40,6 +41,7 @@ Result<UsageReport> read_usage_report(const ReleaseOptions& options) {
   }
   for (const auto& [name, bytes] : entitled_bytes) report.tenants.push_back({.tenant = name, .entitled_bytes = bytes});
 
+  const Result<> log_ends = checks_log_ends ? check_open_log_ends(options, start_time, end_time) : Result<>();
   BatchResults completeness(report.tenants.size());
   const auto read_tenant = [&](std::size_t index) -> Result<> {
     ReleaseOptions tenant_options = options;
@@ -49,7 +51,7 @@ Result<UsageReport> read_usage_report(const ReleaseOptions& options) {
     return {};
   };
   RETURN_IF_ERROR(run_in_parallel(report.tenants.size(), read_tenant).get_first_failure());
-  report.completeness = completeness.get_first_failure();
+  report.completeness = completeness.get_first_failure().and_then([&] { return log_ends; });
   std::erase_if(report.tenants,
                 [](const DeliveredUsage& usage) { return usage.totals.file_count() == 0 && !usage.entitled_bytes; });
   return report;

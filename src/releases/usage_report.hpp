@@ -18,7 +18,8 @@ struct UsageReport {
   Result<> completeness;                ///< As ReleaseFeed::check_completeness().
 };
 
-Result<UsageReport> read_usage_report(const ReleaseOptions& options);
+/// A caller that only updates the index needs no `checks_log_ends`.
+Result<UsageReport> read_usage_report(const ReleaseOptions& options, bool checks_log_ends = true);
 /// Returns a JSON object.
 std::string encode_tenant_usage(const DeliveredUsage& usage);
 /// Returns the response of /v1/fleet/usage, and fails unless it is complete. Writes nothing to the stores.

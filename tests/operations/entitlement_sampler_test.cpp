@@ -24,8 +24,21 @@ class EntitlementSamplingTest : public testing::Test, protected OperatedFleet {
     get_ground().table->handle_message(message, mesh.now + time);
   }
 
-  double sample_bytes(Duration time) { return get_ground().table->sample_entitlements(mesh.now + time)["acme"]; }
+  EntitlementSample take_sample(Duration time) { return get_ground().table->sample_entitlements(mesh.now + time); }
+
+  double sample_bytes(Duration time) {
+    double byte_count = 0;
+    for (GroupEntitlements& group : take_sample(time)) byte_count += group.bytes["acme"];
+    return byte_count;
+  }
 };
+
+TEST_F(EntitlementSamplingTest, GroupWithALinkToAnUnheardNodeMayExtendBeyondItsMembers) {
+  report_share(0, /*peer_id=*/1, 1s);
+  EXPECT_EQ(take_sample(1s).at(0).satellite_ids, (std::set<std::uint32_t>{0, GroupEntitlements::kUnknownSatellite}));
+  report_share(1, /*peer_id=*/0, 2s);
+  EXPECT_EQ(take_sample(2s).at(0).satellite_ids, (std::set<std::uint32_t>{0, 1}));
+}
 
 TEST_F(EntitlementSamplingTest, SharesAddUpOnlyAcrossSatellitesWithoutACrosslink) {
   for (const NodeId id : {0, 1}) report_share(id, /*peer_id=*/2, 1s);

@@ -1,6 +1,7 @@
 """Root, the service and the tenant use one destination directory as different users."""
 
 import os
+import shutil
 import signal
 import subprocess
 from concurrent.futures import ThreadPoolExecutor, wait
@@ -120,7 +121,8 @@ def test_directory_whose_path_is_not_utf8_is_refused(site):
 
 
 @needs_mounts
-@pytest.mark.parametrize("state", ["claimed", "linked", "unclaimed"])
+@pytest.mark.parametrize("state", ["claimed", "linked", "unclaimed", pytest.param("paused", marks=pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a grant cannot tell a paused node from a crashed one"))])
 def test_grant_covers_a_file_that_is_being_published(site, state):
     site.directory.chmod(0o755)
     site.send_file("earlier")
@@ -133,14 +135,14 @@ def test_grant_covers_a_file_that_is_being_published(site, state):
     [workspace] = [path.parent for path in store.glob(f".crossflow/publishing/{TENANT}/scene.*/claim")]
     if state == "linked":
         os.link(workspace / "release/pass/image", site.directory / "link")
-    if state == "unclaimed":
+    if state in ("unclaimed", "paused"):
         for name in "release", "claim":
             (workspace / name).rename(site.directory / name)
     with ThreadPoolExecutor() as executor:
         grant = executor.submit(grant_access, site, store)
-        if state == "unclaimed":
+        if state in ("unclaimed", "paused"):
             wait_until(lambda: "system.posix_acl_default" in os.listxattr(store / ".crossflow/staging" / TENANT))
-            wait([grant], timeout=0.5)  # A grant that does not wait ends meanwhile.
+            wait([grant], timeout=0.5 if state == "unclaimed" else None)  # A grant that does not wait ends meanwhile.
             for name in "release", "claim":
                 (site.directory / name).rename(workspace / name)
     obstacle_path.unlink()
@@ -200,6 +202,18 @@ def test_copy_that_is_staged_after_its_delivery_expires_with_the_records(site):
     assert read_tree(site.inbox) == {"scene": "scene", ".partial-staging.d/other": "other"}
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the shared staging directory is listed")
+def test_late_copy_with_a_directory_of_its_own_expires_with_the_records(site):
+    site.send_file("scene")
+    (site.inbox / ".partial-staging.d").touch()  # Like another user's directory, this is unusable.
+    options = ["-P", site.inbox, "-e", "inject=mkdirat:signal=STOP:when=1", "-e", "inject=fsync:signal=KILL"]
+    with pause_delivery(site, options) as process:
+        site.run_releases("deliver", "--to", "inbox")
+        finish_process(process)
+    site.run_releases("deliver", "--to", "inbox", env=os.environ | make_clock_environment("+8d"))
+    assert sorted(os.listdir(site.inbox)) == [".partial-staging.d", "scene"]
+
+
 def test_concurrent_process_that_is_killed_leaves_no_upload(site, proxy):
     def has_upload():
         return "<Upload>" in proxy.minio.send_request(f"{BUCKET}?prefix=scene&uploads=")
@@ -239,6 +253,29 @@ def test_destination_is_replaced_while_a_copy_is_staged(site, replacement):
         wait_until(lambda: process.send_signal(signal.SIGCONT) or finished_path.exists())
         assert read_tree(site.inbox) == {"scene": "scene"} and list(batch_directory.glob("*/*")) == []
         assert batch_directory not in [path.resolve() for path in Path(f"/proc/{process.pid}/fd").iterdir()]
+
+
+def test_copy_is_published_on_the_new_mount_of_a_disconnected_volume(site):
+    site.send_file("scene")
+    old_path = site.directory / "old"
+    options = ["-P", site.inbox / ".partial-staging.d", "-e", "inject=fsync:signal=STOP:when=1",
+               "-P", old_path, "-e", "inject=fstatfs,openat:error=ENOTCONN"]
+    with pause_delivery(site, options) as process:
+        site.inbox.rename(old_path)
+        site.inbox.mkdir()
+        (old_path / ".partial-staging.d").rename(site.inbox / ".partial-staging.d")
+        finish_process(process)
+    assert read_tree(site.inbox) == {"scene": "scene"}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="another process may have published the absent copy")
+def test_previous_destination_is_removed_with_a_staged_copy(site):
+    site.send_file("scene")
+    with pause_delivery(site, ["-e", "inject=flock:signal=STOP:when=1"]) as process:
+        shutil.rmtree(site.inbox.rename(site.directory / "batch"))
+        site.inbox.mkdir()
+        finish_process(process)
+    site.run_releases("deliver", "--to", "inbox")
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a new process cannot find the previous directory")

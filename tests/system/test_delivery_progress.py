@@ -253,4 +253,4 @@ def test_hung_store_is_reported(site):
     command = ["strace", "-f", "-o", "/dev/null", "-P", record_path, "-e", "inject=openat:delay_enter=16s"]
     result = subprocess.run([*command, BINARY, "releases", "list", "--store", site.directory / "store"],
                             capture_output=True, text=True)
-    assert "has not returned for" in result.stderr
+    assert "has not returned for 10 s" in result.stderr

@@ -2,7 +2,9 @@
 
 import json
 import os
+import re
 import shutil
+import signal
 import subprocess
 import threading
 from datetime import datetime, timezone
@@ -14,6 +16,7 @@ from minio_server import BUCKET
 from test_delivery_progress import send_member
 from test_delivery_safety import DELIVER_COMMAND, get_record_path, list_stored_ids, trace_delivery
 from test_tenant_delivery import ProxyHandler, TenantFixture, read_tree
+from unix_users import SERVICE_ID, get_user_prefix, needs_other_users
 
 site, webhook, proxy = test_tenant_delivery.site, test_tenant_delivery.webhook, test_tenant_delivery.proxy
 GATEWAY_PAGE = "<html>Down for maintenance</html>\n"
@@ -136,10 +139,109 @@ def test_listing_reports_lost_last_entries_once_their_chain_is_closed(site, list
     assert "LOST" in site.run_command("releases", "list", "--cursor", "cursor", exit_code=1).stderr
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the entry of an open chain may still be written")
-def test_listing_reports_a_lost_last_entry_without_its_ground_node(site):
+@pytest.mark.parametrize("arguments", [("releases", "list", "--cursor", "cursor"), ("usage",),
+                                       ("releases", "list", "--since", "1h")])
+def test_listing_reports_a_lost_last_entry_without_its_ground_node(site, arguments):
     remove_last_log_entry(site)
-    site.run_releases("list", "--cursor", "cursor", exit_code=1)
+    for _ in range(2):
+        assert f"lacks at least {TENANT}/second;" in site.run_command(*arguments, exit_code=1).stderr
+
+
+def test_adopted_store_that_lacked_its_last_log_entry_reports_no_loss(site):
+    remove_last_log_entry(site)
+    shutil.rmtree(site.directory / "store/.crossflow/identity")
+    adopt_store(site)
+    site.send_file("third")
+    wait_until(lambda: list(site.directory.glob("store/.crossflow/log-chains/*/*-[12]")))
+    command = [*DELIVER_COMMAND[:2], "list", *DELIVER_COMMAND[3:-2], "--since", "1h"]
+    wait_until(lambda: subprocess.run(command, cwd=site.directory, capture_output=True).returncode != 4)
+    assert set(site.run_releases("list", "--cursor", "cursor")) == {"first", "second", "third"}
+
+
+def release_batch(site, file_count):
+    """Releases files concurrently, and stops the ground node. Returns the paths of the log's entries."""
+    site.send_file("first")
+    (site.directory / "batch").mkdir()
+    for index in range(file_count):
+        (site.directory / "batch" / str(index)).write_text(str(index))
+    site.source.send_files("--wait", site.directory / "batch")
+    site.ground.stop()
+    return sorted(site.directory.glob("store/.crossflow/log/*/*"))
+
+
+def close_log_chain(site):
+    site.ground.start()
+    wait_until(lambda: len(list(site.directory.glob("store/.crossflow/log-chains/*/*"))) > 1)
+
+
+def test_all_files_of_a_long_lost_end_are_delivered_without_their_ground_node(site):
+    for path in release_batch(site, 100)[1:]:
+        path.unlink()
+    assert site.read_json("releases", "backlog")[0]["file_count"] == 101
+    assert len(site.run_releases("deliver", "--to", "inbox")) == 101
+
+
+def test_cursor_inside_a_lost_end_of_concurrent_releases_reports_it(site):
+    paths = release_batch(site, 200)
+    paths[-1].unlink()
+    subprocess.run([*DELIVER_COMMAND[:2], "list", *DELIVER_COMMAND[3:-2], "--cursor", "cursor"], cwd=site.directory)
+    paths[-2].unlink()
+    close_log_chain(site)
+    assert "LOST" in site.run_command("releases", "list", "--cursor", "cursor", exit_code=1).stderr
+
+
+def test_lost_last_entry_is_found_behind_the_history_of_a_large_job(site):
+    paths = release_batch(site, 64)
+    # As if all were concurrent, and the first in the history had been the last in the log.
+    for path in site.directory.glob("store/.crossflow/ledger/*/*.json"):
+        path.write_text(re.sub(r'("log":"[^"]*-)\d+"', r'\g<1>0"', path.read_text()))
+    for source_path, target_path in zip(paths[1:], paths):
+        source_path.replace(target_path)
+    assert f"{TENANT}/first;" in site.run_command("releases", "list", "--since", "1h", exit_code=1).stderr
+
+
+def test_restart_closes_no_chain_inside_a_gap(site):
+    for index in range(42):
+        if index == 8:
+            start_time = datetime.now(timezone.utc).isoformat()
+        site.send_file(str(index))
+    site.ground.stop()
+    for path in sorted(site.directory.glob("store/.crossflow/log/*/*"))[2:4]:
+        path.unlink()
+    close_log_chain(site)
+    command = [*DELIVER_COMMAND[:2], "list", *DELIVER_COMMAND[3:-2], "--json", "--since", start_time]
+    lines = subprocess.run(command, cwd=site.directory, capture_output=True).stdout.splitlines()
+    assert [json.loads(line)["file_id"] for line in lines] == list(map(str, range(8, 42)))
+
+
+def test_lost_last_entry_fails_no_query_of_another_period(site):
+    remove_last_log_entry(site)
+    site.run_command("usage", "--until", "1h")
+    assert site.run_releases("list", "--since", "0s") == []
+
+
+def test_listing_reports_a_gap_once_and_then_a_lost_last_entry(site):
+    for file_id in "lost", "intact":
+        site.send_file(file_id)
+    min(site.directory.glob("store/.crossflow/log/*/*")).unlink()
+    assert site.run_releases("list", "--cursor", "cursor", exit_code=1) == ["intact"]
+    assert site.run_releases("list", "--cursor", "cursor") == []
+    remove_last_log_entry(site)
+    assert site.run_releases("list", "--cursor", "cursor", exit_code=1) == ["first"]
+
+
+@needs_other_users
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a tenant cannot read the history")
+def test_listing_of_a_tenant_reports_a_lost_last_entry_without_its_ground_node(site):
+    remove_last_log_entry(site)
+    subprocess.run(["chmod", "-R", "a+rX", site.directory / "store"], check=True)
+    (site.directory / "store/.crossflow/history").chmod(0o700)
+    command = [*get_user_prefix(SERVICE_ID), *DELIVER_COMMAND[:2], "list", *DELIVER_COMMAND[3:-2], "--since", "1h"]
+    site.directory.chmod(0o755)
+    result = subprocess.run(command, cwd=site.directory, capture_output=True, text=True)
+    if "first" not in result.stdout:
+        pytest.fail(result.stderr)
+    assert result.returncode != 0 or "second" in result.stdout
 
 
 def test_checked_history_is_not_read_again_for_a_quiet_tenant(site):
@@ -397,6 +499,43 @@ def test_unresponsive_store_delays_no_file_of_another(fleet, request, monkeypatc
 
 def test_unresponsive_store_does_not_delay_the_start(fleet, request, monkeypatch):
     follow_unresponsive_store(fleet, request, monkeypatch, is_unresponsive_at_start=True)
+
+
+def send_to_two_stores(fleet, monkeypatch):
+    """Returns the site, the stores, and the command that delivers and removes their files."""
+    site, stores = start_two_stores(fleet, monkeypatch)
+    for index in range(8):
+        site.send_file(str(index))
+    site.ground.stop()
+    return site, stores, [*DELIVER_COMMAND[:3], "--store", stores[0], "--store", stores[1], *DELIVER_COMMAND[5:-1],
+                          site.inbox, "--remove-after", "0s"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the start refuses a store of another position")
+def test_wrong_second_store_delays_no_file_of_the_first(fleet, monkeypatch):
+    site, stores, command = send_to_two_stores(fleet, monkeypatch)
+    file_ids = list_stored_ids(site)
+    shutil.rmtree(stores[1])
+    shutil.copytree(stores[0], stores[1])
+    subprocess.run(command)
+    assert sorted(os.listdir(site.inbox)) == file_ids
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="one thread removes the files of all stores")
+def test_hung_removal_in_the_second_store_delays_no_file_of_the_first(fleet, monkeypatch):
+    site, stores, command = send_to_two_stores(fleet, monkeypatch)
+    tracer = ["strace", "-fqq", "-o", site.directory / "trace", "-P", stores[1] / TENANT, "-e", "trace=fsync",
+              "-e", "inject=fsync:delay_enter=600s"]
+    process = subprocess.Popen([*tracer, *command, "--follow"], start_new_session=True)
+    try:
+        wait_until(lambda: (site.directory / "trace").exists() and (site.directory / "trace").read_text())
+        site.ground.start()
+        for index in range(8, 16):
+            site.send_file(str(index))
+        wait_until(lambda: list_stored_ids(site) == [], timeout_s=8)
+    finally:
+        os.killpg(process.pid, signal.SIGKILL)
+        process.wait()
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="one thread handles the files of all stores")

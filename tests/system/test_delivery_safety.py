@@ -89,7 +89,7 @@ def test_nothing_is_copied_below_an_unmounted_mount_point(site, sandbox_command)
     assert sorted(os.listdir(site.directory / "volume")) == ["first", "second"]
 
 
-keeps_volume = pytest.mark.xfail(strict=True, raises=AssertionError, reason="the unmount does not reach the service")
+keeps_volume = pytest.mark.xfail(strict=True, raises=AssertionError, reason="the unmount precedes the first check")
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="needs root")

@@ -4,11 +4,9 @@ import json
 import re
 import time
 
-import pytest
 from local_fleet import TENANT, LocalFleet, link_nodes, run_crossflow, wait_until
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each slot keeps the largest sum of one ground node")
 def test_entitlements_of_unconnected_ground_nodes_add_up(fleet: LocalFleet) -> None:
     def read_sampled_bytes(ground):
         match = re.search(r"tenant_entitled_bytes_total\{.*\} (.*)", ground.send_request("GET", "/metrics/fleet").text)

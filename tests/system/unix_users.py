@@ -27,9 +27,9 @@ needs_other_users = pytest.mark.skipif(
 needs_mounts = pytest.mark.skipif(not can_run(["unshare", "--mount", "--net", "true"]), reason="cannot use namespaces")
 
 
-def get_unit_environment(name: str) -> dict[str, str]:
+def get_unit_environment(name: str, unit_name: str = "crossflow@.service") -> dict[str, str]:
     """Returns the variable `name` as the packaged unit sets it."""
-    unit = (REPOSITORY / "packaging/crossflow@.service").read_text()
+    unit = (REPOSITORY / "packaging" / unit_name).read_text()
     return dict(re.findall(rf"^Environment=({name})=(.*)", unit, re.M))
 
 

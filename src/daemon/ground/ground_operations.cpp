@@ -357,7 +357,7 @@ void GroundOperations::add_metrics_routes(HttpRouter& router) {
   router.add_route({"GET", "/metrics/fleet", {}, std::bind_front(&State::get_metrics, state_.get())});
 }
 
-std::map<std::string, double> GroundOperations::sample_entitlements(TimePoint now) {
+EntitlementSample GroundOperations::sample_entitlements(TimePoint now) {
   return state_->table.sample_entitlements(now);
 }
 

@@ -1,8 +1,7 @@
 // A ground node's view of the fleet, its queue of commands, and their API (docs/operations.md).
 #pragma once
 
-#include <map>
-
+#include "base/entitlement_sample.hpp"
 #include "daemon/process/role_service.hpp"
 
 namespace crossflow {
@@ -21,7 +20,7 @@ class GroundOperations {
   void refresh_state();
   void add_faults(std::vector<ComponentFault>& faults) const;
   /// As FleetTable::sample_entitlements().
-  std::map<std::string, double> sample_entitlements(TimePoint now);
+  EntitlementSample sample_entitlements(TimePoint now);
 
  private:
   struct State;

@@ -64,7 +64,8 @@ Result<std::unique_ptr<RoleService>> open_ground_service(const RoleEnvironment& 
   service->supervisor = &node->get_store_supervisor();
   service->node = std::move(node);
   service->operations.emplace(*service->node, *service->supervisor, environment);
-  service->entitlements.emplace(environment.configuration.store.locations.at(0));
+  service->entitlements.emplace(environment.configuration.store.locations.at(0),
+                                std::to_string(environment.node.credentials.get_identity().id));
   return service;
 }
 

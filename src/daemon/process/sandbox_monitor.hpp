@@ -3,17 +3,18 @@
 #pragma once
 
 #include <set>
+#include <thread>
 
 #include "daemon/configuration/configuration.hpp"
 
 namespace crossflow {
 
 /// Sends SIGTERM to this process once a store or the directory of a watch with `move` is read-only, and is another
-/// directory than at the construction. Has no effect unless CROSSFLOW_RESTARTS_ON_EXIT=1 says that a supervisor
-/// restarts the process. For one thread at a time. Does not block.
+/// directory than at the construction, or once the host has unmounted a volume that the sandbox keeps. Has no effect
+/// unless is_restarted_on_exit(). For one thread at a time. Does not block.
 class SandboxMonitor {
  public:
-  explicit SandboxMonitor(const NodeConfiguration& configuration) { start_threads(configuration, /*is_initial=*/true); }
+  explicit SandboxMonitor(const NodeConfiguration& configuration);
 
   /// Also monitors the directories that `configuration` adds. Each counts as absent at the construction.
   void add_directories(const NodeConfiguration& configuration) { start_threads(configuration, /*is_initial=*/false); }
@@ -22,6 +23,7 @@ class SandboxMonitor {
   void start_threads(const NodeConfiguration& configuration, bool is_initial);
 
   std::set<std::string> paths_;
+  std::jthread mount_monitor_;
 };
 
 }  // namespace crossflow

@@ -51,13 +51,21 @@ class ReleaseLogWriter::ChainWriter {
 
   /// Must not overlap append_items().
   Result<> close_chain(const LostLogEnd& lost_end) {
-    ASSIGN_OR_RETURN(std::uint64_t head, find_log_head(backend_, tenant_, chain_));
+    ASSIGN_OR_RETURN(std::uint64_t head, find_log_head(backend_, tenant_, chain_, lost_end.min_head));
     ASSIGN_OR_RETURN(const bool has_gap, backend_.has_entry(get_log_key(tenant_, chain_, head + 2)));
     if (has_gap) return {};  // An entry in a gap would hide the loss from readers.
-    const std::uint64_t last_number = std::max(lost_end.last_number, lost_end.follows_head ? head + 1 : head);
+    // A cursor can be at any lost entry, and the positions of concurrent releases do not show the last one.
+    const bool has_lost_end = lost_end.follows_head || lost_end.last_number > head;
+    const std::uint64_t last_number =
+        has_lost_end ? std::max(lost_end.last_number, head + lost_end.release_count) : head;
+    ASSIGN_OR_RETURN(const auto head_text,
+                     head < last_number ? backend_.read_record(get_log_key(tenant_, chain_, head)) : std::nullopt);
+    // An entry's time covers its predecessors.
+    const auto head_time = parse_timestamp(head_text ? head_text->substr(0, head_text->find(' ')) : "");
+    const WallTime marker_time = std::max(lost_end.latest_release_time, head_time.value_or(WallTime()));
     while (head < last_number) {
-      const Result<> creation = backend_.create_record(get_log_key(tenant_, chain_, ++head),
-                                                       format_timestamp(lost_end.latest_release_time) + " lost\n");
+      const Result<> creation =
+          backend_.create_record(get_log_key(tenant_, chain_, ++head), format_timestamp(marker_time) + " lost\n");
       RETURN_IF_ERROR(ignore_error(ErrorCode::AlreadyExists, creation));
       if (last_number - head > kLastLossMarkerCount) head = last_number - kLastLossMarkerCount;
     }

@@ -12,6 +12,8 @@ struct LostLogEnd {
   std::uint64_t last_number = 0;  ///< The last entry that is known to have existed, from the releases' positions.
   bool follows_head = false;      ///< The entry after the chain's last one has existed too.
   WallTime latest_release_time;
+  std::uint64_t release_count = 0;  ///< No more entries than this are lost.
+  std::uint64_t min_head = 0;       ///< An entry that exists, or 0. A search from the start can end at a gap before it.
 };
 using LostLogEndFinder = std::function<Result<LostLogEnd>(const std::string& tenant, const HistoryChain& chain)>;
 

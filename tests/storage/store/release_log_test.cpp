@@ -133,6 +133,14 @@ TEST_F(ReleaseLogTest, EveryCursorNoticesTheLossOfALongEnd) {
   }
 }
 
+TEST_F(ReleaseLogTest, MarkerOfAnEarlierReleaseHidesNoLaterOneFromAStartTime) {
+  write_chain(1, 3);
+  const WallTime time = file_.release.release_time;
+  const auto find_lost_end = [&](const auto&, const auto&) { return LostLogEnd{4, true, time, 1}; };
+  require_value(ReleaseLogWriter(*backend_, 1, {.node = 1, .start_time_ms = 2}).close_earlier_chains(find_lost_end));
+  EXPECT_EQ(read_page(time + 2s).releases.size(), 1U);
+}
+
 TEST_F(ReleaseLogTest, UnreadableEntryStopsOnlyItsChain) {
   write_chain(1, 3);
   write_chain(2, 4);

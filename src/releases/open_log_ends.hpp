@@ -1,0 +1,13 @@
+// Keeps a listing from succeeding while an open log chain lacks its last entries, which leaves no gap.
+#pragma once
+
+#include "base/time.hpp"
+#include "releases/release_commands.hpp"
+
+namespace crossflow {
+
+/// Fails with Corrupt if the history has a release of the selected tenants in the period that its open chain lacks.
+/// Finds nothing without the operator's access. Call it before the log is read, because a chain can be closed between.
+Result<> check_open_log_ends(const ReleaseOptions& options, WallTime start_time, WallTime end_time);
+
+}  // namespace crossflow
