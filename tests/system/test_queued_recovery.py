@@ -139,8 +139,8 @@ def test_guarded_deletion_blocks_no_command_of_an_earlier_ground_node(fleet: Loc
     fleet.nodes["station"].start()
     old_operator = Operator(fleet, "old-ground")
     old_operator.run_command("logs", "source")
-    assert "upgraded ground node" in old_operator.run_command("result", deletion_id, exit_code=6).stderr
     old_operator.run_command("list-watched", "source", "--timeout", "10")
+    assert "upgraded ground node" in old_operator.run_command("result", deletion_id, exit_code=6).stderr
     assert get_state(fleet) == "conflict"
 
 
