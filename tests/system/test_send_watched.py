@@ -32,17 +32,37 @@ def test_declaration_outlasts_a_restart(fleet: LocalFleet, signal_number: signal
     assert wait_for_names(source, 1) == ["tile-0"]
 
 
-@pytest.mark.skipif(not shutil.which("strace"), reason="needs strace")
-def test_declaration_fails_if_it_cannot_be_synced(fleet: LocalFleet) -> None:
+def restart_with_sync_fault(fleet: LocalFleet, fault: str) -> tuple[Operator, str, Path]:
+    """Injects `fault` into each sync of the declarations. Returns a queued command's ID and the path of that index."""
     operator, source, directory = start_with_waiting_files(fleet, 1)
     wait_for_entries(source, "waiting", ["tile-0"])
     source.stop()
     [index_path] = fleet.directory.rglob("*.declared")
     source.command_prefix = ["strace", "-D", "-f", "-o", "/dev/null", "-P", str(index_path), "--seccomp-bpf"]
-    source.command_prefix += ["-e", "trace=fdatasync", "-e", "inject=fdatasync:error=EIO"]
+    source.command_prefix += ["-e", "trace=fdatasync", "-e", f"inject=fdatasync:{fault}"]
     command_id = operator.queue_command("send-watched", "source", directory)
     source.start()
+    return operator, command_id, index_path
+
+
+@pytest.mark.skipif(not shutil.which("strace"), reason="needs strace")
+def test_declaration_fails_if_it_cannot_be_synced(fleet: LocalFleet) -> None:
+    operator, command_id, _ = restart_with_sync_fault(fleet, "error=EIO")
     assert "only until a restart" in operator.run_command("result", command_id, exit_code=1).stderr
+
+
+@pytest.mark.skipif(not shutil.which("strace"), reason="needs strace")
+@pytest.mark.parametrize("signal_number", [signal.SIGTERM, pytest.param(signal.SIGKILL, marks=pytest.mark.xfail(
+    strict=False, raises=AssertionError, reason="the command's ID is recorded after its declarations"))])
+def test_declaration_during_a_stop_succeeds(fleet: LocalFleet, signal_number: signal.Signals) -> None:
+    operator, command_id, index_path = restart_with_sync_fault(fleet, "delay_enter=1500000")
+    source = fleet.nodes["source"]
+    wait_until(lambda: index_path.stat().st_size > 0)
+    source.stop(signal_number)
+    source.command_prefix = []
+    source.start()
+    operator.run_command("result", command_id)
+    assert wait_for_names(source, 1) == ["tile-0"]
 
 
 def test_declaration_that_awaits_the_start_covers_more_files_than_the_status_records(fleet: LocalFleet) -> None:

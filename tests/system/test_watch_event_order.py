@@ -169,6 +169,23 @@ def test_rename_after_that_of_its_directory_finishes_a_file(fleet, later_name, i
     assert list_sizes(source, directory) == [3]
 
 
+@pytest.mark.xfail(strict=False, raises=AssertionError, reason="no event reports a write before the listing")
+@pytest.mark.parametrize("script", [
+    "echo row >> scene; touch scene", "mv scene scene.tmp; mv scene.tmp scene; echo row >> scene"])
+def test_append_after_the_rename_of_a_directory_voids_it(fleet, script):
+    source, directory = start_watch(fleet)
+    previous_path, path = directory / "pass.tmp", directory / "pass"
+    previous_path.mkdir()
+    (previous_path / "scene").write_bytes(bytes(5))
+    wait_for_watch(source, directory)
+    with pause_process(source.process):
+        previous_path.rename(path)
+        wait_until(lambda: time.time_ns() > directory.stat().st_ctime_ns + 20_000_000)  # Beyond its clock tick.
+        subprocess.run(["sh", "-ec", script], cwd=path, check=True)
+    wait_until(lambda: list_transfers(source) or "scene" in str(source.get_report()["watches"][0]["entries"]))
+    assert list_sizes(source, directory) == []
+
+
 def test_directory_with_the_name_of_a_marker_is_ignored(fleet):
     source, directory = start_watch(fleet)
     (directory / ".done").mkdir()
