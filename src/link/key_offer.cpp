@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "link/key_offer_time.hpp"
 #include "wire/little_endian.hpp"
 #include "wire/packet.hpp"
 
@@ -10,8 +11,6 @@ namespace {
 
 constexpr std::size_t kEncapsulationOffset = 1 + sizeof(std::int64_t);
 constexpr std::size_t kCertificateOffset = kEncapsulationOffset + kEncapsulationBytes;
-/// A station receives nothing for this long after its start, so the tolerance is small.
-constexpr Duration kClockTolerance = 2s;
 /// 18 hours of passes, in 4 MB. Only a clock that steps back beyond the oldest of them makes new offers look repeated.
 constexpr std::size_t kMaxRememberedOffers = 1 << 16;
 
@@ -28,6 +27,8 @@ Bytes encode_key_offer(const OneWayKey& key, ByteView certificate, WallTime time
   return offer;
 }
 
+WallTime get_key_offer_time(ByteView offer) { return WallTime(Duration(load_little_endian<std::int64_t>(&offer[1]))); }
+
 Result<OneWayKey> KeyOfferAcceptor::accept_offer(ByteView datagram, WallClock wall_clock, TimePoint now) {
   if (datagram.size() <= kCertificateOffset + kPacketTagBytes)
     return make_error(ErrorCode::Corrupt, "the key offer has only {} bytes", datagram.size());
@@ -41,17 +42,17 @@ Result<OneWayKey> KeyOfferAcceptor::accept_offer(ByteView datagram, WallClock wa
                       "the key offer of {} is corrupt or is for another station certificate", key.peer.name);
   }
 
-  const WallTime time(Duration(load_little_endian<std::int64_t>(&datagram[1])));
+  const WallTime time = get_key_offer_time(datagram);
   const WallTime own_time = wall_clock.to_wall_time(now);
-  const WallTime window_start = own_time - kKeyOfferLifetime - 2 * kClockTolerance;
-  if (time < window_start || time > own_time + kClockTolerance) {
+  const WallTime window_start = own_time - kKeyOfferLifetime - 2 * kKeyOfferClockTolerance;
+  if (time < window_start || time > own_time + kKeyOfferClockTolerance) {
     return make_error(ErrorCode::Unauthenticated,
                       "the key offer of {} is replayed, or its clock differs by more than {} s", key.peer.name,
-                      kClockTolerance / 1s);
+                      kKeyOfferClockTolerance / 1s);
   }
   while (accepted_offers_.size() >= kMaxRememberedOffers && accepted_offers_.begin()->first < window_start)
     forgotten_time_ = accepted_offers_.extract(accepted_offers_.begin()).value().first;
-  if (time <= std::max(forgotten_time_, wall_clock.to_wall_time(start_time_) + kClockTolerance) ||
+  if (time <= std::max(forgotten_time_, wall_clock.to_wall_time(start_time_) + kKeyOfferClockTolerance) ||
       !accepted_offers_.emplace(time, load_little_endian<std::uint64_t>(&encapsulation[1])).second) {
     return make_error(ErrorCode::Unauthenticated, "the key offer of {} is repeated, or too near this station's start",
                       key.peer.name);

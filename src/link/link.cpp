@@ -1,5 +1,6 @@
 #include "link/link.hpp"
 
+#include "link/key_offer_time.hpp"
 #include "link/link_connector.hpp"
 #include "link/link_session.hpp"
 #include "link/open_loop_receiver.hpp"
@@ -10,6 +11,8 @@ namespace {
 
 /// Bounds the public-key operations that invalid key offers can cause.
 constexpr Duration kMinKeyOfferInterval = 20ms;
+/// The longest round trip that a two-way session supports.
+constexpr Duration kOfferProbeTimeout = 2s;
 
 }  // namespace
 
@@ -38,8 +41,17 @@ class Link::State {
 
   void handle_key_offer(ByteView datagram, KeyOfferAcceptor& acceptor, TimePoint now) {
     if (std::ranges::equal(datagram, accepted_offer) || now < key_retry_time) return;
-    if (session && !session->is_overdue()) return session->request_probe();
+    const bool has_live_session = session && !session->is_overdue();
+    if (has_live_session) {
+      session->request_probe();
+      if (!offer_probe_time) offer_probe_time = now;
+      if (now < *offer_probe_time + kOfferProbeTimeout) return;
+    }
     Result<OneWayKey> key = acceptor.accept_offer(datagram, plan.wall_clock, now);
+    if (has_live_session && !(key && is_session_abandoned(key->peer, datagram))) {
+      key_retry_time = now + kMinKeyOfferInterval;
+      return;
+    }
     if (!key) return record_key_failure(key.error(), now + kMinKeyOfferInterval);
     if (!status.is_open_loop || status.peer != key->peer) {
       close_session(now);
@@ -48,6 +60,13 @@ class Link::State {
     status.connection_error.clear();
     accepted_offer = to_bytes(datagram);
     static_cast<OpenLoopReceiver&>(*session).start_period(std::move(key->cipher), now);
+  }
+
+  /// Behind a narrow return path, feedback becomes overdue long after the satellite has changed to open loop. Only an
+  /// authenticated `offer` that the session's own peer made after its start shows that change.
+  [[nodiscard]] bool is_session_abandoned(const NodeIdentity& sender, ByteView offer) const {
+    return status.peer == sender &&
+           get_key_offer_time(offer) > plan.wall_clock.to_wall_time(session_start_time) + kKeyOfferClockTolerance;
   }
 
   [[nodiscard]] bool needs_open_loop_sender() const {
@@ -71,6 +90,8 @@ class Link::State {
 
   void start_session(std::unique_ptr<Session> new_session, TimePoint now) {
     session = std::move(new_session);
+    session_start_time = now;
+    offer_probe_time.reset();
     session->set_receive_limit(receive_limit);
     status.is_one_way = plan.is_one_way;
     ++counters.sessions_established;
@@ -100,6 +121,8 @@ class Link::State {
   Random random;
   Bytes accepted_offer;
   TimePoint key_retry_time;
+  TimePoint session_start_time;
+  OptionalTime offer_probe_time;  // Of the first key offer since the latest control packet of the session.
   LinkPlan plan;
   std::size_t receive_limit = 0;
 };
@@ -148,6 +171,7 @@ void Link::handle_datagram(ByteView datagram, TimePoint arrival, TimePoint now) 
   const std::optional<PacketType> type = parse_packet_type(datagram);
   if (type == PacketType::Data && session != nullptr && session->handle_data_packet(datagram, arrival, now)) return;
   if (type == PacketType::Control && session != nullptr && session->handle_control_packet(datagram, arrival, now)) {
+    state_->offer_probe_time.reset();
     if (session->is_responsive()) state_->connector.cancel_attempts();
   } else if (type && *type < PacketType::Data) {
     state_->handle_connection_packet(*type, datagram, now);

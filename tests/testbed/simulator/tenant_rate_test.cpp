@@ -1,4 +1,6 @@
 // The rates of small fleets, compared with shares that are computed by hand from docs/tenants.md.
+#include <gtest/gtest-spi.h>
+
 #include "node/common/node.hpp"
 #include "tests/testbed/simulator/test_scenario.hpp"
 
@@ -253,6 +255,29 @@ TEST_F(TenantRateTest, ReceiveOnlyStationThatIsDownTakesNoDataFromAWorkingOne) {
   create_return_path(0.3_mbps, /*ground_node_count=*/1);
   get_setup().hosts[0].ports[0].intervals.at(0).end = to_virtual_time(8);
   EXPECT_NEAR(measure_mbps("alpha", {}, /*start_s=*/40), 0.28, 0.03);
+}
+
+TEST_F(TenantRateTest, ReceiveOnlyDownlinkWorksBesideAnUplinkWithAnotherGroundNode) {
+  const TestScenario& scenario = create_return_path(0.3_mbps, /*ground_node_count=*/2);
+  for (const NodeIndex index : {0, 1})
+    get_setup().hosts[scenario.get_ground_node(index)].ports[1 - index].intervals.at(0).start = to_virtual_time(100);
+  const double sent_mbps = measure_mbps("alpha");
+  // Expected to fail: without a tunnel, the satellite cannot tell the station from one that is down.
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(sent_mbps, 1.5), "sent_mbps");
+}
+
+TEST_F(TenantRateTest, StationAcceptsOpenLoopPacketsBesideANarrowUplink) {
+  TestScenario& scenario = create_return_path(0.008_mbps, /*ground_node_count=*/1);
+  scenario.links[0].start_s = 5;
+  scenario.links[1].conditions = {.rate = 0.05_mbps, .delay = 300ms};
+  run_until(45);
+  const auto get_counters = [&](NodeIndex node) {
+    return get_host(node).get_node()->get_statistics().ports[0].counters;
+  };
+  const std::uint64_t sent_count = get_counters(0).sent_data_packets;
+  const std::uint64_t received_count = get_counters(scenario.get_station(0)).received_data_packets;
+  ASSERT_GT(sent_count, 1000U);
+  EXPECT_GT(received_count, sent_count * 8 / 10);
 }
 
 TEST_F(TenantRateTest, ReturnPathSurvivesQuickRestartsOfTheGroundNode) {
