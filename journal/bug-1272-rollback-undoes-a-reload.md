@@ -6,6 +6,6 @@
 
 **Fix.** A reload also reads `transmit_start` and `contacts` into that configuration, with its own overrides.
 
-**Cost.** A reload during a trial fails if the file is invalid with the previous overrides, or changes their number of ports.
+**Cost.** A reload during a trial fails if the file is invalid with the previous overrides.
 
 **Test.** `test_reload_during_a_trial_outlasts_the_rollback`.

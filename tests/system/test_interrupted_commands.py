@@ -3,8 +3,9 @@
 import fcntl
 import signal
 import subprocess
+import threading
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from pathlib import Path
 
 import pytest
@@ -171,11 +172,16 @@ def test_change_is_rolled_back_if_a_volume_hangs_during_its_trial(fleet: LocalFl
         operator.run_command("result", command_id, "--timeout", "35", exit_code=1)
 
 
-def test_reload_during_a_trial_outlasts_the_rollback(fleet: LocalFleet) -> None:
+@pytest.mark.parametrize("has_new_port", [False, True])
+def test_reload_during_a_trial_outlasts_the_rollback(fleet: LocalFleet, has_new_port: bool) -> None:
     source = fleet.add_chain()
     fleet.start_nodes()
     operator = Operator(fleet)
     operator.wait_for_nodes("source")
+    if has_new_port:  # The trial's restart opens it, and the rollback closes it.
+        peer = fleet.add_node("unused", "satellite")
+        source.settings["ports"].append({"rate_mbps": 10, "peer": peer.settings["listen"]})
+        source.write_configuration()
     command_id = operator.queue_command("set", "source", "mtu=1200", "--rollback-after", "10")
     wait_until(lambda: len(source.read_log_events("node_started")) == 2)
     source.settings["transmit_start"] = 4e9
@@ -185,8 +191,9 @@ def test_reload_during_a_trial_outlasts_the_rollback(fleet: LocalFleet) -> None:
     assert source.send_request("GET", f"/v1/transfers/{ORDER}").json["wait_reason"] == "transmit_start"
 
 
-@needs_mounts
-def test_key_is_rotated_on_a_full_state_volume(fleet: LocalFleet) -> None:
+@contextmanager
+def start_with_full_state_volume(fleet: LocalFleet) -> Iterator[Operator]:
+    """The file source/filler takes the free space of the satellite's volume."""
     configure_commanded_fleet(fleet)
     directory = fleet.directory / "source"
     directory.mkdir(exist_ok=True)
@@ -195,9 +202,37 @@ def test_key_is_rotated_on_a_full_state_volume(fleet: LocalFleet) -> None:
         operator = start_commanded_fleet(fleet)
         fleet.nodes["source"].send_files("-", input="x")
         subprocess.run(["cp", "/dev/zero", directory / "filler"])
-        operator.run_command("rotate-key", "source", "--timeout", "25")
+        yield operator
     finally:
         subprocess.run(["umount", "--lazy", directory], check=True)
+
+
+@needs_mounts
+def test_key_is_rotated_on_a_full_state_volume(fleet: LocalFleet) -> None:
+    with start_with_full_state_volume(fleet) as operator:
+        operator.run_command("rotate-key", "source", "--timeout", "25")
+
+
+@needs_mounts
+@pytest.mark.xfail(strict=False, raises=AssertionError, reason="the writer takes the released reserve, in a race")
+def test_key_is_rotated_beside_a_writer_that_retries(fleet: LocalFleet) -> None:
+    stop_event = threading.Event()
+
+    def append_until_stopped() -> None:
+        with open(fleet.directory / "source/filler", "ab", buffering=0) as file:
+            while not stop_event.wait(0.0002):
+                with suppress(OSError):
+                    file.write(bytes(1 << 20))
+
+    with start_with_full_state_volume(fleet) as operator:
+        writer = threading.Thread(target=append_until_stopped)
+        writer.start()
+        try:
+            for _ in range(5):
+                operator.run_command("rotate-key", "source", "--timeout", "15")
+        finally:
+            stop_event.set()
+            writer.join()
 
 
 def test_repeated_send_omits_an_older_file_of_a_moved_directory(fleet: LocalFleet) -> None:

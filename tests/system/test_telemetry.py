@@ -105,6 +105,22 @@ def replace_ground_node(fleet: LocalFleet, silent_name: str) -> None:
     ground.start()
 
 
+def test_replaced_ground_node_counts_the_transfers_that_it_cannot_list(fleet: LocalFleet) -> None:
+    source = fleet.add_chain()
+    source.settings["transmit_start"] = 4e9
+    link_nodes(fleet.nodes["station"], fleet.add_node("other", "ground"), 200)
+    for name in "source", "station", "ground":
+        fleet.nodes[name].start()
+    operator = Operator(fleet)
+    source.send_files("-", input="x")
+    wait_until(lambda: operator.get_node("source").get("open_transfers") == 1, 30)
+    fleet.nodes["other"].start()  # A new node makes the ground node store its reports at once.
+    replace_ground_node(fleet, "source")
+    wait_until(lambda: operator.get_node("source").get("open_transfers") == 1, 30)
+    listing = operator.run_json("transfers")
+    assert listing["match_count"] + listing["unlisted_count"] == 1
+
+
 def test_ground_node_does_not_report_another_region_as_stale(fleet: LocalFleet) -> None:
     fleet.add_chain()
     other = fleet.add_node("other", "ground")

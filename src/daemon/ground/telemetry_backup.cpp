@@ -58,8 +58,11 @@ void TelemetryBackup::write_record(FleetSnapshot snapshot, const WallClock& wall
       [this, snapshot = std::move(snapshot), wall_clock] {
         // The details of a large fleet would exceed the size of a record.
         FleetSnapshot summaries;
-        for (const NodeTelemetry& node : snapshot.nodes)
-          summaries.nodes.push_back({node.name, node.summary, node.summary_time});
+        for (const NodeTelemetry& node : snapshot.nodes) {
+          auto details = std::make_shared<telemetry::Details>();
+          details->set_unlisted_count(node.summary->open_transfers());
+          summaries.nodes.push_back({node.name, node.summary, node.summary_time, std::move(details)});
+        }
         const std::string text(as_string_view(encode_fleet_table(summaries, wall_clock)));
         return access_store_([&](StoreBackend& backend) -> Result<> {
           // `access_store_` reports an absent store only afterwards.

@@ -92,12 +92,14 @@ Result<> ChangeSupervisor::reload_pending_change() {
   if (!change_) return {};
   ASSIGN_OR_RETURN(const NodeConfiguration changed,
                    load_node_configuration(configuration_.path, driver_, format_overrides(change_->overrides)));
-  if (changed.node.ports.size() != change_->configuration.node.ports.size()) {
-    return make_error(ErrorCode::InvalidArgument, "{}: the ports have changed; restart the node",
-                      changed.path.string());
+  NodeSettings& settings = change_->configuration.node;
+  settings.transmit_start = changed.node.transmit_start;
+  // A contact names its port by index, which can mean another port after an insertion or a removal.
+  if (changed.node.ports.size() == settings.ports.size() || has_only_appended_ports(change_->configuration, changed)) {
+    settings.contacts = changed.node.contacts;
+    std::erase_if(settings.contacts,
+                  [&](const PlannedContact& contact) { return contact.port >= settings.ports.size(); });
   }
-  change_->configuration.node.contacts = changed.node.contacts;
-  change_->configuration.node.transmit_start = changed.node.transmit_start;
   return {};
 }
 

@@ -1,0 +1,11 @@
+# A reload is refused during a trial
+
+**Found by** the third tester, a model, in the fix of bug 1272. The restart of `fleet set` had opened a new port. A reload during the trial failed with "the ports have changed", so `transmit_start` was not applied.
+
+**Cause.** The reload compared the file's number of ports with that of the configuration for the rollback.
+
+**Fix.** That configuration always takes `transmit_start`. It takes the contacts of its own ports if their number is unchanged or ports were only appended.
+
+**Cost.** If the trial's restart inserted or removed a port, a rollback restores the previous contacts with the previous ports, because a contact names its port by index.
+
+**Test.** `test_reload_during_a_trial_outlasts_the_rollback[True]`.
