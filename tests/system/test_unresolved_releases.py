@@ -36,6 +36,9 @@ def is_acknowledged_on_ground(fleet: LocalFleet, file_id: str) -> bool:
     for node in fleet.nodes.values():
         if node.process:
             node.stop()
+    # The saved table can hold an earlier report of the satellite, which precedes the ledger.
+    for path in (fleet.directory / "ground").rglob("telemetry.1"):
+        path.unlink()
     ground.start()
     fleet.nodes["station"].start()
 
