@@ -229,7 +229,9 @@ class BackendStore final : public DeliveryStore {
   }
 
   Result<> remove_release(const LedgerRecord& record) override {
-    return backend_->remove_release(get_released_attempt(record));
+    const Attempt attempt = get_released_attempt(record);
+    RETURN_IF_ERROR(remove_obsolete_unresolved_marker(*backend_, attempt));
+    return backend_->remove_release(attempt);
   }
 
   [[nodiscard]] std::string get_location(const LedgerRecord& record) const override {
@@ -269,6 +271,9 @@ class BackendStore final : public DeliveryStore {
       std::ignore = mark_unresolved(*backend_, entry.publication.attempt);  // The source's next query repeats it.
       const std::lock_guard lock(mutex_);
       if (unresolved_files_.size() < kMaxUnresolvedFileCount) unresolved_files_.insert(key.file);
+    } else if (entry.publication.state == PublicationState::Complete) {
+      const std::lock_guard lock(mutex_);
+      unresolved_files_.erase(key.file);
     }
     ASSIGN_OR_RETURN(auto record, entry.get_final_record(key));
     if (record) remove_staging(key, *record);

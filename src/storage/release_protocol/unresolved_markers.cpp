@@ -26,6 +26,15 @@ Result<> mark_unresolved(StoreBackend& backend, const Attempt& attempt) {
   return backend.replace_record(get_unresolved_key(attempt.file), attempt.id + " " + copy_id);
 }
 
+Result<> remove_obsolete_unresolved_marker(StoreBackend& backend, const Attempt& attempt) {
+  const std::string key = get_unresolved_key(attempt.file);
+  ASSIGN_OR_RETURN(const bool is_marked, backend.has_entry(key));
+  ASSIGN_OR_RETURN(const bool is_obsolete, is_marked ? backend.is_published(attempt) : false);
+  if (!is_obsolete) return {};
+  RETURN_IF_ERROR(backend.remove_record(key));
+  return backend.sync_records(fmt::format("{}/{}", kLedgerArea, attempt.file.tenant));
+}
+
 Result<std::optional<std::string>> read_unresolved_marker(StoreBackend& backend, const Attempt& attempt) {
   ASSIGN_OR_RETURN(const auto text, backend.read_record(get_unresolved_key(attempt.file)));
   if (!text || !text->starts_with(attempt.id + " ")) return std::nullopt;

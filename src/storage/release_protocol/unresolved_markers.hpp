@@ -1,7 +1,7 @@
 // Tells readers which releases a ground node has refused to confirm. In a restored store, every file that a tenant has
 // taken is absent too, so only a satellite's query shows that a publication is in doubt.
 //
-//   ledger/TENANT/.FILE_ID.unresolved           "ATTEMPT_ID COPY_ID"; it remains after the resolution
+//   ledger/TENANT/.FILE_ID.unresolved           "ATTEMPT_ID COPY_ID"; an operator's answer does not remove it
 //   unresolved/TENANT/FILE_ID                   empty; lists those markers without a list of the ledger
 //   ledger/TENANT/.FILE_ID.ATTEMPT_ID.resolution   on S3, the operator's answer
 #pragma once
@@ -27,6 +27,9 @@ std::string get_resolution_key(const Attempt& attempt);
 
 /// Idempotent. Records that the publication of `attempt` is Unknown in this copy of the store.
 Result<> mark_unresolved(StoreBackend& backend, const Attempt& attempt);
+/// Idempotent. Removes the file's marker if `attempt` is published, as when a restore has brought its content back, so
+/// that it remains published for readers after the removal of that content. Receipts do not depend on the marker.
+Result<> remove_obsolete_unresolved_marker(StoreBackend& backend, const Attempt& attempt);
 /// Returns the ID of the copy of the store in which `attempt` was last marked, or nullopt if it has no marker.
 Result<std::optional<std::string>> read_unresolved_marker(StoreBackend& backend, const Attempt& attempt);
 

@@ -38,6 +38,11 @@ Result<std::optional<BucketOrigin::Copy>> BucketOrigin::find_copy() {
   return last_copy_;
 }
 
+bool BucketOrigin::has_found_copy() {
+  const std::lock_guard lock(mutex_);
+  return last_copy_.has_value();
+}
+
 Result<bool> BucketOrigin::is_original_record(const CommittedAttempt& attempt) {
   ASSIGN_OR_RETURN(const auto copy, find_copy());
   if (!copy) return true;

@@ -26,6 +26,8 @@ class BucketOrigin {
 
   /// Returns nullopt for the original store.
   Result<std::optional<Copy>> find_copy();
+  /// Returns whether find_copy() has ever found a copy. It sends no request.
+  bool has_found_copy();
   /// Returns whether the ledger record of `attempt` was committed in this copy of the store.
   Result<bool> is_original_record(const CommittedAttempt& attempt);
   /// Call it for `attempts` that this process has just committed. Without its proof, a record only needs an operator's

@@ -301,6 +301,8 @@ class S3Backend final : public StoreBackend {
   /// An absent object was removed by its tenant, unless its record is from a backup, which may never have had it.
   Result<PublicationState> infer_state(const CommittedAttempt& attempt) {
     const Result<> object = send_command({.method = "HEAD", .key = get_object_key(attempt)});
+    // Only a copy of the store has markers. After an error, the removal of the release repeats this call.
+    if (object && origin_.has_found_copy()) std::ignore = remove_obsolete_unresolved_marker(*this, attempt);
     if (object) return PublicationState::Complete;
     RETURN_IF_ERROR(ignore_error(ErrorCode::NotFound, object));
     ASSIGN_OR_RETURN(const auto resolution, read_record(get_resolution_key(attempt)));
