@@ -8,4 +8,4 @@
 
 **Cost.** If the trial's restart inserted or removed a port, a rollback restores the previous contacts with the previous ports, because a contact names its port by index.
 
-**Test.** `test_reload_during_a_trial_outlasts_the_rollback[True]`.
+**Test.** `test_reload_during_a_trial_outlasts_the_rollback[True]` and `test_contacts_of_a_reload_outlast_a_rollback_that_closes_a_port`.

@@ -11,7 +11,7 @@ from pathlib import Path
 import pytest
 
 from fleet_operator import Operator, configure_commanded_fleet, start_commanded_fleet
-from local_fleet import TENANT, LocalFleet, Node, run_crossflow, wait_until
+from local_fleet import TENANT, LocalFleet, Node, link_nodes, run_crossflow, wait_until
 from unix_users import needs_mounts
 from watching import list_transfers
 
@@ -246,3 +246,19 @@ def test_repeated_send_omits_an_older_file_of_a_moved_directory(fleet: LocalFlee
     (fleet.directory / "later").rename(directory / "later")
     operator.run_command(*arguments, exit_code=6)
     assert sorted(transfer["name"] for transfer in list_transfers(source)) == ["b", "c", "d"]
+
+
+def test_contacts_of_a_reload_outlast_a_rollback_that_closes_a_port(fleet: LocalFleet) -> None:
+    source = fleet.add_chain()
+    fleet.start_nodes()
+    operator = Operator(fleet)
+    operator.wait_for_nodes("source")
+    link_nodes(source, fleet.add_node("unused", "satellite"), 10)
+    source.write_configuration()
+    operator.queue_command("set", "source", "mtu=1200", "--rollback-after", "10")
+    wait_until(lambda: len(source.read_log_events("node_started")) == 2)
+    contact = {"peer_name": "station", "start": 0, "end": 4e9, "receive_rate_mbps": 0}
+    source.settings["contacts"] = [contact | {"port": port} for port in range(2)]
+    assert source.reload().status == 200
+    wait_until(lambda: len(source.read_log_events("node_started")) == 3, 35)
+    wait_until(lambda: "station is receive-only" in source.get_faults().get("port 0", ""), 20)
