@@ -10,8 +10,8 @@
   - Adding the sums of nodes whose sets of satellites are disjoint falls back to the maximum in each slot with a handover.
   - A sum for each station, such as a group's lowest downlink, counts twice whenever two nodes have different reports. That would make the usual
     fleet, whose answer is right, wrong.
-- **Still open:** nodes that exchange a satellite within a slot count only the larger sum. Adding sums of different times would count a short share twice if
-  two clocks differ. `HandoverBetweenUnconnectedGroundNodesLosesNothingOfItsSlot` is expected to fail.
+- **Still open:** nodes that hear a satellite in overlapping or alternating periods of a slot count only the larger sum;
+  [consecutive periods](bug-1339-entitlement-of-a-replaced-ground-node.md) add up. `SatelliteThatReturnsToItsGroundNodeLosesNothingOfItsSlot` is expected to fail.
 - **Cost:** one more record for each process and day, which is rewritten every 10 s while a tenant has a share, and which `usage` reads.
 - **Tests:** `test_entitlements_of_unconnected_ground_nodes_add_up`, `OnlyGroupsWithoutACommonSatelliteAddUpAcrossGroundNodes`
   and `GroupWithALinkToAnUnheardNodeMayExtendBeyondItsMembers`.

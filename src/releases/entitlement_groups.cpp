@@ -11,6 +11,31 @@ namespace crossflow {
 namespace {
 
 constexpr std::string_view kGroupPrefix = "satellites ";
+/// Two disjoint periods that together span no more than this may be two nodes' samples of one short share.
+constexpr std::uint32_t kMaxRepeatedSpanSeconds = 10;
+
+/// Returns the largest total of sums whose periods are disjoint.
+EntitlementSlot add_consecutive_sums(const std::map<std::string, EntitlementSlot>& node_sums) {
+  std::vector<EntitlementSlot> totals;
+  totals.reserve(node_sums.size());
+  for (const auto& [node_name, sum] : node_sums) totals.push_back(sum);
+  std::ranges::sort(totals, {}, &EntitlementSlot::first_s);
+  const std::vector<EntitlementSlot> sums = totals;
+  EntitlementSlot largest_total;
+  // Each entry of `totals` becomes the largest total that ends with that sum.
+  for (std::size_t index = 0; index < sums.size(); ++index) {
+    const EntitlementSlot& sum = sums[index];
+    for (std::size_t earlier_index = 0; earlier_index < index; ++earlier_index) {
+      const EntitlementSlot& earlier_sum = sums[earlier_index];
+      if (earlier_sum.last_s >= sum.first_s || sum.last_s - earlier_sum.first_s <= kMaxRepeatedSpanSeconds) continue;
+      EntitlementSlot total = totals[earlier_index];
+      total.add_slot(sum);
+      totals[index] = std::max(totals[index], total);
+    }
+    largest_total = std::max(largest_total, totals[index]);
+  }
+  return largest_total;
+}
 
 }  // namespace
 
@@ -91,11 +116,7 @@ DaySlots EntitlementGroups::sum_groups() const {
   DaySlots slots;
   for (const auto& [slot_number, groups] : groups_) {
     for (const Group& group : groups) {
-      for (const auto& [tenant, sums] : group.sums) {
-        EntitlementSlot largest_sum;
-        for (const auto& [node_name, sum] : sums) largest_sum = std::max(largest_sum, sum);
-        slots[{tenant, slot_number}].add_slot(largest_sum);
-      }
+      for (const auto& [tenant, sums] : group.sums) slots[{tenant, slot_number}].add_slot(add_consecutive_sums(sums));
     }
   }
   return slots;

@@ -33,7 +33,7 @@ class EntitlementGroups {
   bool add_record(const std::string& node_name, std::string_view text);
   /// For the groups of one node. Each has a line "satellites ID ID ...", and then a line for each tenant.
   [[nodiscard]] std::string encode_record() const;
-  /// Adds up the groups, each with the largest sum of one node.
+  /// Adds up the groups, each with the largest total of nodes whose periods are disjoint.
   [[nodiscard]] DaySlots sum_groups() const;
 
  private:

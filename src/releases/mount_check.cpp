@@ -48,11 +48,14 @@ Result<> MountCheck::check_directory(const std::string& directory) {
     return make_errno_error(ErrorCode::Io, "cannot read /proc/self/mountinfo");
   const std::string path = escape_mount_path(directory);
   const std::string mount_point = find_mount_point(mount_table, path);
-  for (const std::string& detached_path : detached_mounts_.list_detached_mounts()) {
-    if (contains_path(detached_path, path))
-      return make_error(ErrorCode::Io, "the host has unmounted {}; restart this process", detached_path);
-  }
+  const std::vector<std::string> detached_paths = detached_mounts_.list_detached_mounts();
   const std::lock_guard lock(mutex_);
+  for (const std::string& detached_path : detached_paths) {
+    if (!contains_path(detached_path, path)) continue;
+    detachment_result_ =
+        make_error(ErrorCode::Io, "the host has unmounted {} or made it private; restart this process", detached_path);
+    return detachment_result_;
+  }
   if (accepted_paths_ == std::pair(path, mount_point)) return {};
   RETURN_IF_ERROR(check_store_());
   ASSIGN_OR_RETURN(const auto text, records_.read_record(key_));
@@ -68,6 +71,11 @@ Result<> MountCheck::check_directory(const std::string& directory) {
   if (needs_record) RETURN_IF_ERROR(records_.replace_record(key_, text.value_or("") + mount_point + "\n"));
   accepted_paths_ = {path, mount_point};
   return {};
+}
+
+Result<> MountCheck::check_detachment() {
+  const std::lock_guard lock(mutex_);
+  return detachment_result_;
 }
 
 }  // namespace crossflow

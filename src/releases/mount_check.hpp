@@ -19,6 +19,8 @@ class MountCheck {
   /// Fails if the canonical `directory` is at or below a recorded mount point that has no volume now, or below
   /// one that the host has unmounted since the construction.
   Result<> check_directory(const std::string& directory);
+  /// Fails once check_directory() has refused a detached mount, which only a new process can replace.
+  Result<> check_detachment();
 
  private:
   StoreBackend& records_;
@@ -27,6 +29,7 @@ class MountCheck {
   const DetachedMountCheck detached_mounts_;
   std::mutex mutex_;
   std::pair<std::string, std::string> accepted_paths_;  // A directory and its mount point.
+  Result<> detachment_result_;
 };
 
 }  // namespace crossflow

@@ -37,6 +37,26 @@ TEST(EntitlementsTest, SumsAddUpAcrossARestartButNotAcrossGroundNodes) {
   EXPECT_EQ(run_process("restarted", 60s), 2000);
 }
 
+TEST(EntitlementsTest, LastSamplesOfAStoppedGroundNodeAreRecorded) {
+  const TemporaryDirectory directory;
+  GuardedStore ground(make_directory_location(get_posix_file_system(), directory.get_path()), {}, {.seed = 1}, 1);
+  require_value(SampleFile({"imaging", "scene"}, 1, 10).deliver_file(ground));
+  const auto records = require_value(open_store_backend(directory.get_path(), {.is_read_only = true}));
+  const WallTime start_time = std::chrono::floor<std::chrono::hours>(kStartTime);
+  const auto read_bytes = [&] {
+    return require_value(read_entitlements(*records, start_time, start_time + 1h))["imaging"];
+  };
+  {
+    EntitlementRecorder recorder(directory.get_path(), "ground");
+    recorder.add_sample({{{1}, {{"imaging", 1000}}}}, start_time, TimePoint());
+    for (int count = 0; count < 6000 && read_bytes() == 0; ++count) std::this_thread::sleep_for(10ms);
+    ASSERT_EQ(read_bytes(), 1000);
+    recorder.add_sample({{{1}, {{"imaging", 1000}}}}, start_time + 2s, TimePoint() + 2s);
+  }
+  const double byte_count = read_bytes();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(byte_count, 2000), "2000");
+}
+
 struct NodeSample {
   std::string node_name;
   std::set<std::uint32_t> satellite_ids;
@@ -63,9 +83,41 @@ TEST(EntitlementsTest, OnlyGroupsWithoutACommonSatelliteAddUpAcrossGroundNodes) 
   EXPECT_EQ(sum_samples({{"a", {1}, 10}, {"a", {1}, 20}, {"b", {1}, 15}}), 2000);
 }
 
+TEST(EntitlementsTest, SumOfAReplacedGroundNodeAddsToThatOfItsSuccessor) {
+  EXPECT_EQ(sum_samples({{"old", {1}, 10}, {"old", {1}, 30}, {"new", {1}, 31}, {"other", {2}, 20}}), 4000);
+  // A concurrent node covers the same bytes as both.
+  EXPECT_EQ(sum_samples({{"old", {1}, 10}, {"new", {1}, 30}, {"b", {1}, 10}, {"b", {1}, 30}}), 2000);
+}
+
+TEST(EntitlementsTest, ShortShareCountsOnceAlthoughTwoNodesSampleItInDifferentSeconds) {
+  EXPECT_EQ(sum_samples({{"a", {1}, 10}, {"a", {1}, 14}, {"b", {1}, 15}, {"b", {1}, 19}}), 2000);
+}
+
+TEST(EntitlementsTest, ShortShareCountsOnceAlthoughTheClocksOfTwoNodesDiffer) {
+  const std::uint64_t byte_count = sum_samples({{"a", {1}, 10}, {"fast", {1}, 70}});
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(byte_count, 1000), "1000");
+}
+
+TEST(EntitlementsTest, RegionOfAnOlderGroundNodeAddsToThatOfAnUpgradedOne) {
+  const TemporaryDirectory directory;
+  const auto records = require_value(open_store_backend(directory.get_path(), {.seed = 1}));
+  // Both nodes have sampled 1,000 bytes. The older one writes only the shared record, which keeps the largest sum.
+  const std::string line = EntitlementSlot{1000, 10, 20}.format_line("imaging");
+  ASSERT_TRUE(records->replace_record("entitlements/1970-01-01", line));
+  ASSERT_TRUE(records->replace_record("entitlement-groups/1970-01-01.upgraded.1", "satellites 1\n" + line));
+  const double byte_count = require_value(read_entitlements(*records, WallTime(), WallTime(1h)))["imaging"];
+  EXPECT_GE(byte_count, 1000);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(byte_count, 2000), "2000");
+}
+
 TEST(EntitlementsTest, HandoverBetweenUnconnectedGroundNodesLosesNothingOfItsSlot) {
   const std::uint64_t byte_count = sum_samples({{"a", {1}, 10}, {"a", {2}, 200}, {"b", {2}, 10}, {"b", {1}, 200}});
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(byte_count, 4000), "4000");
+  EXPECT_EQ(byte_count, 4000);
+}
+
+TEST(EntitlementsTest, SatelliteThatReturnsToItsGroundNodeLosesNothingOfItsSlot) {
+  const std::uint64_t byte_count = sum_samples({{"a", {1}, 10}, {"b", {1}, 100}, {"a", {1}, 200}});
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(byte_count, 3000), "3000");
 }
 
 }  // namespace

@@ -31,3 +31,5 @@ def test_entitlements_of_unconnected_ground_nodes_add_up(fleet: LocalFleet) -> N
     time.sleep(6)  # The last reports expire, so the sums stop growing.
     expected_bytes = 0.9 * sum(read_sampled_bytes(ground) for _, _, ground in regions)
     wait_until(lambda: read_recorded_bytes() > expected_bytes, timeout_s=12)  # A node writes every 10 s.
+    recorded_bytes = read_recorded_bytes()  # First, because the sampled sums can only grow.
+    assert recorded_bytes < 1.1 * sum(read_sampled_bytes(ground) for _, _, ground in regions)

@@ -3,7 +3,7 @@
 import os
 import shutil
 import subprocess
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 
 import pytest
 import test_tenant_delivery
@@ -87,6 +87,36 @@ def test_delivery_service_exits_after_an_unmount(site):
     with start_host(site.directory) as host, follow_to_volume(site, host, environment) as process:
         host.unmount_volume()
         wait_until(lambda: process.poll() is not None)
+
+
+def test_follower_without_the_packaged_unit_exits_with_an_error_after_a_remount(site):
+    with start_host(site.directory) as host:
+        with follow_to_volume(site, host, {}) as process:
+            host.unmount_volume()
+            host.mount_volume("disk")
+            site.send_file("second")
+            wait_until(lambda: process.poll() is not None)
+            assert process.returncode == 1
+        assert "error: the host has unmounted" in (site.directory / "deliver.log").read_text()
+        command = [*host.get_service_prefix("srv/volume/incoming"), *DELIVER_COMMAND[:-1],
+                   site.directory / "srv/volume/incoming"]
+        subprocess.run(command, check=True, timeout=TIMEOUT_S)
+        assert (site.directory / "disk/incoming/second").exists()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the node restarts for each detached mount")
+def test_node_keeps_running_after_the_unmount_of_an_unused_volume(fleet):
+    fleet.add_chain()
+    node = fleet.nodes["source"]
+    with start_host(fleet.directory) as host:
+        (fleet.directory / "disk/unused").mkdir()
+        node.command_prefix = host.get_service_prefix("srv/volume/unused")
+        node.environment = get_unit_environment("CROSSFLOW_RESTARTS_ON_EXIT")
+        node.start()
+        host.unmount_volume()
+        with suppress(subprocess.TimeoutExpired):
+            node.process.wait(timeout=10)
+        assert node.process.poll() is None
 
 
 @pytest.mark.parametrize("has_second_mount", [False, pytest.param(True, marks=keeps_master)])
