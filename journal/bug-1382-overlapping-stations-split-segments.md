@@ -4,9 +4,12 @@
 
 **Cause.** A ground node that hears one station knows only that station's nodes, so it decoded symbols whose owner was elsewhere.
 
-**Fix.** A ground node offers each station the nodes that it reaches through the others. The station then gives their traffic to that node, which relays it.
-Traffic that has come from a ground node ignores the offers, so they add no cycle. The tester's case now takes 7 s, and sends each byte once.
+**Failed attempt.** A ground node offered each station the nodes that it reached through the others, and relayed their traffic. The tester's case then took 7 s.
+But that broke fleets that had worked (bugs [1391](bug-1391-relay-offers-split-segments.md) and [1392](bug-1392-relay-through-a-slow-station.md)), so it was reverted.
+A fix needs all stations to know all ground nodes and the rates of the paths to them, which is a routing protocol.
 
-**Cost.** One message for each change of a partial backhaul, and the relayed part crosses three backhauls. The common ground node and the stations must be upgraded.
+**Still open.** No data is lost. Link every station with every ground node.
 
-**Test.** `LinkCasesTest.StationsWithOneCommonGroundNodeCauseNoRepair`.
+**Cost.** None.
+
+**Test.** `StationsWithOneCommonGroundNodeCauseNoRepair` is expected to fail.

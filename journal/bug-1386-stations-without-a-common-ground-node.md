@@ -4,12 +4,12 @@
 
 **Cause.** A segment's symbols must meet in one ground node, but the mesh spreads them over all downlinks, and nothing connects the two groups of ground nodes.
 
-**Attempts.** The offers of [bug 1382](bug-1382-overlapping-stations-split-segments.md) need a common node, and leave this case at 7,926 repair symbols.
+**Attempts.** The reverted offers of [bug 1382](bug-1382-overlapping-stations-split-segments.md) needed a common node, and left this case at 7,926 repair symbols.
 Taking one of the two downlinks out of the simulation ends all repair, and 11 MB take 12 s instead of 26 to 34 s. The nodes cannot make that choice safely: the groups
 hear nothing of each other, and a station that withdrew would strand the satellites that reach only it. Using both without repair needs a route for each segment,
 while the rounds rely on one destination.
 
-**Still open.** No data is lost. Link each pair of stations with a common ground node.
+**Still open.** No data is lost. Link every station with every ground node.
 
 **Cost.** None.
 

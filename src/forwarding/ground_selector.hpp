@@ -4,7 +4,6 @@
 #include <map>
 #include <optional>
 #include <utility>
-#include <vector>
 
 #include "wire/ground_message.hpp"
 
@@ -30,18 +29,8 @@ class GroundSelector {
     return std::exchange(nodes_.at(port).path_state, state) != state;
   }
 
-  /// Records the ground nodes to which that of `port` relays through other stations. Requires has_port().
-  void set_relay_targets(PortIndex port, std::vector<NodeId> nodes) {
-    nodes_.at(port).relay_targets = std::move(nodes);
-  }
-
-  /// Returns nullopt if no ground node is reachable. With `may_relay`, a node also stands for its relay targets that
-  /// this station does not reach.
-  [[nodiscard]] std::optional<PortIndex> select_port(GroundAddress address, bool may_relay = false) const;
-  /// Only traffic from a satellite may take a relay, so no two ground nodes return it to each other.
-  [[nodiscard]] std::optional<PortIndex> select_next_port(GroundAddress address, PortIndex arrival_port) const {
-    return select_port(address, /*may_relay=*/!has_port(arrival_port));
-  }
+  /// Returns nullopt if no ground node is reachable.
+  [[nodiscard]] std::optional<PortIndex> select_port(GroundAddress address) const;
   /// Returns whether select_port() can return `port`.
   [[nodiscard]] bool is_selectable(PortIndex port) const {
     return has_port(port) && select_port({nodes_.at(port).id, /*is_node_id=*/true}) == port;
@@ -56,10 +45,7 @@ class GroundSelector {
     NodeId id = 0;
     int fault_level = 0;
     PathState path_state = PathState::Working;
-    std::vector<NodeId> relay_targets{};
   };
-
-  [[nodiscard]] bool has_ground_node(NodeId id) const;
 
   std::map<PortIndex, Candidate> nodes_;
 };

@@ -36,10 +36,7 @@ StationForwarder::StationForwarder(std::size_t port_count, std::size_t symbol_by
 void StationForwarder::enqueue_batch(RelayedBatch entry) {
   // The queues are in deadline order, and bulk data is usually overdue here. No later node needs the true deadline.
   if (entry.batch.header.is_express) entry.batch.header.deadline = entry.arrival_time - kExpressAdvance;
-  const GroundAddress address = entry.batch.header.destination;
-  const std::optional<PortIndex> port = entry.credit_source
-                                            ? selector_.select_next_port(address, entry.credit_source->port)
-                                            : selector_.select_port(address);
+  const std::optional<PortIndex> port = selector_.select_port(entry.batch.header.destination);
   (port ? queues_[*port] : queues_.back()).push(std::move(entry));
 }
 

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <iterator>
-#include <utility>
 
 #include "forwarding/station_forwarder.hpp"
 #include "node/common/port_set.hpp"
@@ -24,7 +23,6 @@ bool GroundRelay::handle_message(PortIndex port, ByteView message) {
   if (!parsed || !parsed->has_station_report()) return false;
   const backhaul::StationReport& report = parsed->station_report();
   set_ground_nodes(port, {report.ground_nodes().begin(), report.ground_nodes().end()});
-  stations_[port].accepts_relay_offer = report.accepts_relay_offer();
   stations_[port].detected_terminals = {report.detected_terminals().begin(), report.detected_terminals().end()};
   stations_[port].prefers_other_stores =
       !stations_[port].ground_nodes.contains(id_) && std::ranges::count(report.bypassed_ground_nodes(), id_) == 0;
@@ -42,7 +40,6 @@ void GroundRelay::set_ground_nodes(PortIndex port, std::set<NodeId> nodes) {
     if (--station_counts_[node] == 0) station_counts_.erase(node);
   }
   stations_[port].ground_nodes = std::move(nodes);
-  has_outdated_offers_ = true;
 }
 
 std::optional<NodeId> GroundRelay::find_missed_owner(PortIndex arrival_port, GroundAddress address) const {
@@ -68,9 +65,6 @@ std::optional<PortIndex> GroundRelay::find_station(NodeId owner) const {
 
 std::vector<RelayedBatch> GroundRelay::poll(TimePoint now) {
   wake_time_.reset();
-  if (std::exchange(has_outdated_offers_, false)) {
-    for (PortIndex port = 0; port < stations_.size(); ++port) has_outdated_offers_ |= !send_relay_offer(port, now);
-  }
   std::vector<RelayedBatch> expired_batches;
   for (auto& [owner, queue] : queues_) {
     for (PortIndex port = 0; port < stations_.size() && !queue.empty(); ++port) {
@@ -88,20 +82,6 @@ std::vector<RelayedBatch> GroundRelay::poll(TimePoint now) {
   std::erase_if(queues_, [](const auto& entry) { return entry.second.empty(); });
   if (!queues_.empty()) wake_time_ = get_earliest(wake_time_, next_expiry_time_);
   return expired_batches;
-}
-
-bool GroundRelay::send_relay_offer(PortIndex port, TimePoint now) {
-  Station& station = stations_[port];
-  std::vector<NodeId> nodes;
-  for (const auto& [node, station_count] : station_counts_) {
-    if (!station.ground_nodes.contains(node)) nodes.push_back(node);
-  }
-  if (!station.accepts_relay_offer || nodes == station.offered_nodes) return true;
-  backhaul::Message message;
-  message.mutable_relay_offer()->mutable_ground_nodes()->Assign(nodes.begin(), nodes.end());
-  if (!ports_.get_link(port).send_message(MessageChannel::Backhaul, encode_protobuf(message), now)) return false;
-  station.offered_nodes = std::move(nodes);
-  return true;
 }
 
 void GroundRelay::request_credit(PortIndex port, TimePoint now) {

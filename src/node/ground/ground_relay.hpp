@@ -16,8 +16,7 @@ class PortSet;
 /// The owner of an address is its best ground node among all that any of this node's stations reach. Traffic for
 /// another owner leaves through a station that reaches it, and that station's own choice is then the same node. A
 /// station's choice is never overruled if it reaches the owner, so nothing circulates. While a station avoids this node
-/// for the state of its stores, only that station's healthier nodes are owners. Each station is offered the nodes that
-/// it omits, so that it gives their traffic to this node, and not to one that knows nothing of them.
+/// for the state of its stores, only that station's healthier nodes are owners.
 class GroundRelay {
  public:
   GroundRelay(NodeId id, PortSet& ports);
@@ -48,21 +47,16 @@ class GroundRelay {
     std::set<TerminalId> detected_terminals;
     bool prefers_other_stores = false;  ///< Its ground_nodes have stores in a better state than this node.
     bool has_credit_request = false;
-    bool accepts_relay_offer = false;
-    std::vector<NodeId> offered_nodes;
   };
 
   void set_ground_nodes(PortIndex port, std::set<NodeId> nodes);
   void request_credit(PortIndex port, TimePoint now);
-  /// Returns false if the link has refused the message.
-  bool send_relay_offer(PortIndex port, TimePoint now);
 
   NodeId id_;
   PortSet& ports_;
   std::vector<Station> stations_;                 ///< By port.
   std::map<NodeId, std::size_t> station_counts_;  ///< For each ground node that any station reaches.
   std::map<NodeId, RelayQueue> queues_;           ///< By owner.
-  bool has_outdated_offers_ = false;
   TimePoint next_expiry_time_;
   OptionalTime wake_time_;
   std::uint64_t relayed_symbols_ = 0;

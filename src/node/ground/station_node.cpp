@@ -57,11 +57,10 @@ void StationNode::update_path_states(TimePoint now) {
 
 void StationNode::handle_routed_message(RoutedMessage message, TimePoint now) {
   if (!message.is_request()) return;
-  const PortIndex arrival_port = message.route.arrival_ports.back();
-  if (!message.route.uplink) message.route.uplink = reporter_.get_uplink_share(arrival_port);
+  if (!message.route.uplink) message.route.uplink = reporter_.get_uplink_share(message.route.arrival_ports.back());
   std::map<std::optional<PortIndex>, GroundRequest> requests;
   for (GroundQuery& query : message.queries)
-    requests[selector_.select_next_port(query.destination, arrival_port)].push_back(std::move(query));
+    requests[selector_.select_port(query.destination)].push_back(std::move(query));
   for (auto& [port, queries] : requests) send_routed_message(port, {message.route, std::move(queries)}, now);
 }
 

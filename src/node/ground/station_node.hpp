@@ -30,9 +30,7 @@ class StationNode final : public MeshNode {
   void route_tunnel_request(RoutedMessage request, TimePoint now) override;
   void on_batch(RelayedBatch entry, TimePoint now) override;
   Rate get_ground_capacity() override { return meter_.get_capacity(get_backhaul_capacity()); }
-  [[nodiscard]] std::optional<PortIndex> select_ground_port() const override {
-    return selector_.select_port({}, /*may_relay=*/true);
-  }
+  [[nodiscard]] std::optional<PortIndex> select_ground_port() const override { return selector_.select_port({}); }
   [[nodiscard]] Rate get_backhaul_capacity() const;
   void update_path_states(TimePoint now);
 

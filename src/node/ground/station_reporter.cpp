@@ -9,11 +9,9 @@ namespace crossflow {
 
 bool StationReporter::handle_message(PortIndex port, ByteView message) {
   const Result<backhaul::Message> parsed = parse_protobuf<backhaul::Message>(message);
-  if (!parsed || !selector_.has_port(port)) return false;
-  if (parsed->has_credit_request()) ports_.grant_credit(port);
-  if (const auto& nodes = parsed->relay_offer().ground_nodes(); parsed->has_relay_offer())
-    selector_.set_relay_targets(port, {nodes.begin(), nodes.end()});
-  return parsed->has_credit_request() || parsed->has_relay_offer();
+  if (!parsed || !parsed->has_credit_request() || !selector_.has_port(port)) return false;
+  ports_.grant_credit(port);
+  return true;
 }
 
 void StationReporter::poll(TimePoint now) {
@@ -23,7 +21,6 @@ void StationReporter::poll(TimePoint now) {
 
   backhaul::Message message;
   backhaul::StationReport& report = *message.mutable_station_report();
-  report.set_accepts_relay_offer(true);
   for (PortIndex port = 0; port < ports_.size(); ++port) {
     if (const auto terminal = ports_.get_detected_terminal(port, now)) report.add_detected_terminals(*terminal);
     const LinkStatus& status = ports_.get_status(port);

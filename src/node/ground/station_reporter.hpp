@@ -10,7 +10,7 @@ namespace crossflow {
 
 class StationReporter {
  public:
-  StationReporter(NodeId id, PortSet& ports, GroundSelector& selector)
+  StationReporter(NodeId id, PortSet& ports, const GroundSelector& selector)
       : id_(id), ports_(ports), selector_(selector), sent_reports_(ports.size()) {}
 
   void add_port() { sent_reports_.emplace_back(); }
@@ -27,7 +27,7 @@ class StationReporter {
  private:
   NodeId id_;
   PortSet& ports_;
-  GroundSelector& selector_;
+  const GroundSelector& selector_;
   std::vector<Bytes> sent_reports_;  ///< By port.
   std::size_t ground_node_count_ = 1;
   TimePoint next_report_time_;

@@ -41,18 +41,22 @@ TEST(KnownMissTest, LinkThatIsFasterThanItsPlanCostsNoShare) { expect_missed_sha
 // A chain of 34 satellites splits or merges about every second, and each change costs its rounds 1 to 5 s.
 TEST(KnownMissTest, FrequentPartitionsCostNoShare) { expect_missed_share(80020); }
 
-// Messages round the weights, so scaled ones give another run, and this fleet's ratio varies widely between runs.
-TEST(KnownMissTest, ScalingAllWeightsChangesNoShare) {
-  RandomFleet fleet = make_random_fleet(80020);
+// Messages round the weights, so scaled ones give another run, and these fleets' ratios vary widely between runs.
+void expect_weight_scaling_violation(std::uint64_t fleet_seed) {
+  RandomFleet fleet = make_random_fleet(fleet_seed);
   std::optional<std::string> violation;
   for (int run = 0; run < 5 * kMaxRunCount && !violation; ++run, ++fleet.scenario.seed) {
     const PropertyCase test_case = make_property_case(fleet, FleetProperty::ScaledWeights);
     violation =
         find_property_violation(test_case, simulate_scenario(fleet.scenario), simulate_scenario(test_case.variant));
   }
-  RecordProperty("violation", violation.value_or(""));
+  testing::Test::RecordProperty("violation", violation.value_or(""));
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(violation, std::nullopt), "violation");
 }
+
+TEST(KnownMissTest, ScalingAllWeightsChangesNoShare) { expect_weight_scaling_violation(80020); }
+
+TEST(KnownMissTest, ScalingAllWeightsChangesNoShareBehindAFailingDownlink) { expect_weight_scaling_violation(70026); }
 
 }  // namespace
 }  // namespace crossflow

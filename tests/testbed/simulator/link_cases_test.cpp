@@ -102,17 +102,40 @@ TEST(LinkCasesTest, StationsThatEachMissAGroundNodeLoseNoGoodput) {
   EXPECT_GT(list_statistics(record, scenario.get_ground_node(0)).at(0).redirected_symbols, 0U);
 }
 
-TEST(LinkCasesTest, StationsWithOneCommonGroundNodeCauseNoRepair) {
-  TestScenario scenario(1, 2, 3);
+TEST(LinkCasesTest, ChainOfThreeStationsCausesNoRepair) {
+  TestScenario scenario(1, 3, 4);
   for (const std::size_t index : {0, 1}) scenario.add_link(0, scenario.get_station(index));
   for (int index = 0; index < 12; ++index) scenario.add_file(0, 2'500'000);
-  SimulationSetup setup = make_simulation_setup(scenario);
+  SimulationSetup setup = make_simulation_setup(scenario, {}, /*has_payload=*/false);
   setup.hosts[0].node.express_file_bytes = 0;
-  for (const std::size_t index : {0, 1}) setup.hosts[scenario.get_ground_node(index)].ports[index].intervals.clear();
+  // The stations reach the ground nodes {0}, {0, 1} and {1, 2, 3}.
+  for (const auto& [station, ground_node] : {std::pair(0, 1), {0, 2}, {0, 3}, {1, 2}, {1, 3}, {2, 0}})
+    setup.hosts[scenario.get_ground_node(ground_node)].ports[station].intervals.clear();
   const RunRecord record = Simulation(scenario, std::move(setup)).finish_run();
-
-  ASSERT_TRUE(has_kept_promises(record));
   EXPECT_EQ(list_statistics(record, 0).at(0).sender.repair_symbols, 0U);
+}
+
+TEST(LinkCasesTest, SlowStationDoesNotLimitAnotherThatSharesAGroundNode) {
+  TestScenario scenario(1, 2, 5);
+  scenario.duration_s = 200;
+  scenario.relay_buffer_bytes = 1 << 20;
+  scenario.add_link(0, scenario.get_station(0), {.rate = 4_mbps, .delay = 5ms});
+  for (int index = 0; index < 60; ++index) scenario.add_file(0, 1'000'000);
+  SimulationSetup setup = make_simulation_setup(scenario, {}, /*has_payload=*/false);
+  // The stations reach the ground nodes {0, 1, 2} and {2, 3, 4}.
+  for (const auto& [station, ground_node] : {std::pair(0, 3), {0, 4}, {1, 0}, {1, 1}})
+    setup.hosts[scenario.get_ground_node(ground_node)].ports[station].intervals.clear();
+  for (SimulatedPort& port : setup.hosts[scenario.get_station(1)].ports) {
+    for (LinkInterval& interval : port.intervals) interval.conditions.rate = 0.2_mbps;
+  }
+  Simulation simulation(scenario, std::move(setup));
+  const auto count_acknowledged_bytes = [&](double time_s) {
+    simulation.run_until(time_s);
+    return static_cast<double>(simulation.get_hosts()[0].get_node()->get_statistics().sender.acknowledged_bytes);
+  };
+  const double initial_bytes = count_acknowledged_bytes(10);
+  const double rate_mbps = (count_acknowledged_bytes(70) - initial_bytes) * 8e-6 / 60;
+  EXPECT_GT(rate_mbps, 3);
 }
 
 TEST(LinkCasesTest, RetransmissionsOnALossyChainCauseNoElection) {

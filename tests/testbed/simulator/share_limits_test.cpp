@@ -20,6 +20,20 @@ TEST(ShareLimitsTest, SmallRelayBuffersLeaveEachTenantItsShare) {
   EXPECT_NONFATAL_FAILURE(EXPECT_GE(ratio, 0.8), "ratio");
 }
 
+TEST(ShareLimitsTest, StationsWithOneCommonGroundNodeCauseNoRepair) {
+  TestScenario scenario(1, 2, 3);
+  for (const std::size_t index : {0, 1}) scenario.add_link(0, scenario.get_station(index));
+  for (int index = 0; index < 12; ++index) scenario.add_file(0, 2'500'000);
+  SimulationSetup setup = make_simulation_setup(scenario);
+  setup.hosts[0].node.express_file_bytes = 0;
+  for (const std::size_t index : {0, 1}) setup.hosts[scenario.get_ground_node(index)].ports[index].intervals.clear();
+  const RunRecord record = Simulation(scenario, std::move(setup)).finish_run();
+
+  ASSERT_TRUE(has_kept_promises(record));
+  const std::uint64_t repair_symbols = list_statistics(record, 0).at(0).sender.repair_symbols;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(repair_symbols, 0U), "repair_symbols");
+}
+
 TEST(ShareLimitsTest, StationsWithoutACommonGroundNodeCauseNoRepair) {
   TestScenario scenario(1, 2, 2);
   for (const std::size_t index : {0, 1}) scenario.add_link(0, scenario.get_station(index));
