@@ -4,8 +4,8 @@
 
 **Cause.** The reload compared the file's number of ports with that of the configuration for the rollback.
 
-**Fix.** That configuration always takes `transmit_start`. It takes the contacts of its own ports if their number is unchanged or ports were only appended.
+**Fix.** That configuration always takes `transmit_start`. [Bug 1361](bug-1361-rollback-moves-contacts-to-other-ports.md) describes its contacts.
 
-**Cost.** If the trial's restart inserted or removed a port, a rollback restores the previous contacts with the previous ports, because a contact names its port by index.
+**Cost.** None.
 
 **Test.** `test_reload_during_a_trial_outlasts_the_rollback[True]` and `test_contacts_of_a_reload_outlast_a_rollback_that_closes_a_port`.

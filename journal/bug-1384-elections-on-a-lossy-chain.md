@@ -8,4 +8,7 @@
 
 **Cost.** On a path with varying latency, a lost coordinator is replaced up to two periods later. The mean share ratio of 91 difficult fleets was 0.805 without the change and 0.810 with it.
 
-**Test.** `LinkCasesTest.RetransmissionsOnALossyChainCauseNoElection`.
+**Still open.** That cost breaks the promise of two rounds, so `CoordinatorIsReplacedAfterTwoRoundsDespiteVaryingLatency` is expected to fail.
+An attempt to undo the change failed `RecoveryTest` for a coordinator (0.85 instead of 0.90 in one second), whose cause was not traced.
+
+**Test.** `LinkCasesTest.RetransmissionsOnALossyChainCauseNoElection`. On the current mesh, its seed also passes without the change.

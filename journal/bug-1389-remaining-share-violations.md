@@ -9,8 +9,8 @@ minute of standing backlog. About 25 fleets were traced second by second. That g
 | Much of a window's share lies in one or two seconds, often its last. The same in `quarter_separate_planes` and `quarter_throttled_region` | 90025, 90789, 80733 | `ShareThatLastsOneSecondIsMet` |
 | Queues in front of a link that has become slower precede the grants | 90733, 80057 | `QueuesBehindASlowerDownlinkCostNoShare` |
 | A link is faster than the plan, whose rate is a limit | 110749, 110305, 80750 | `LinkThatIsFasterThanItsPlanCostsNoShare` |
-| A share is the difference of two capacities, so errors of 2% halve it | 90127 | None of its own |
-| A share falls, and the debt of the old one is repaid from the new one | 80151, 90268 | None of its own |
+| A share is the difference of two capacities, so errors of 2% halve it | 90127 | `ShareBetweenTwoSimilarCapacitiesIsMet` |
+| A share falls, and the debt of the old one is repaid from the new one | 80151, 90268 | `DebtOfAnEarlierShareCostsNoLaterShare` |
 
 **The plan's limit.** On fleet 110749, the plan allows 36.7 Mbit/s from 64.25 to 65.875 s, and the scorer counts the actual 418. Seconds 64 and 65 so carry at most 21 MB, while
 the tenant is owed 75 MB in them, out of the window's 133 MB. With the whole link then, and its exact share otherwise, it gets (21 + 58) / 133 = 0.59. More could only come from other tenants'

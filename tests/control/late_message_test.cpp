@@ -1,4 +1,5 @@
 // Announcements and allocations that arrive late or never.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "control/message_codec.hpp"
@@ -49,6 +50,19 @@ TEST_F(LateMessageTest, CoordinatorIsReplacedAfterTwoRoundsEvenAfterALateAnnounc
   const std::uint64_t change_count = counters.coordinator_changes;
   pause_node(0, 2 * kPeriod + 50ms);
   EXPECT_EQ(counters.coordinator_changes, change_count + 1);
+}
+
+TEST_F(LateMessageTest, CoordinatorIsReplacedAfterTwoRoundsDespiteVaryingLatency) {
+  for (int round = 0; round < 30; ++round) {
+    mesh.get_node(1).is_paused = true;
+    while (mesh.get_node(1).ports[0].inbox.empty()) mesh.run_step();
+    pause_node(1, round % 2 == 0 ? 100ms : 160ms);
+    mesh.run_step();
+  }
+  const ControlCounters& counters = mesh.get_controller(1).get_counters();
+  const std::uint64_t change_count = counters.coordinator_changes;
+  pause_node(0, 2 * kPeriod + 50ms);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(counters.coordinator_changes, change_count + 1), "coordinator_changes");
 }
 
 TEST_F(LateMessageTest, LostAllocationsCostNoShare) {

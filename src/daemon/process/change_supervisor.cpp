@@ -28,6 +28,27 @@ Result<> check_same_node(const NodeIdentity& current, const NodeIdentity& next) 
                     next.name, to_string(current.role), current.name);
 }
 
+/// Returns the contacts of `source` with the port indexes of `target`. A port that `source` lacks keeps its contacts.
+std::vector<PlannedContact> transfer_contacts(const NodeConfiguration& source, const NodeConfiguration& target) {
+  std::vector<PlannedContact> contacts;
+  for (std::size_t port = 0; port < target.node.ports.size(); ++port) {
+    std::optional<std::size_t> source_port;
+    for (std::size_t index = 0; index < source.node.ports.size(); ++index) {
+      const bool is_same_port = index >= source.port_endpoints.size() || port >= target.port_endpoints.size()
+                                    ? index == port
+                                    : source.port_endpoints[index].listen == target.port_endpoints[port].listen &&
+                                          source.port_endpoints[index].peer == target.port_endpoints[port].peer;
+      if (is_same_port && (!source_port || index == port)) source_port = index;
+    }
+    for (PlannedContact contact : (source_port ? source : target).node.contacts) {
+      if (contact.port != source_port.value_or(port)) continue;
+      contact.port = static_cast<decltype(contact.port)>(port);
+      contacts.push_back(std::move(contact));
+    }
+  }
+  return contacts;
+}
+
 }  // namespace
 
 void ChangeSupervisor::prepare_start(const std::string& state_directory, TimePoint now) {
@@ -94,12 +115,7 @@ Result<> ChangeSupervisor::reload_pending_change() {
                    load_node_configuration(configuration_.path, driver_, format_overrides(change_->overrides)));
   NodeSettings& settings = change_->configuration.node;
   settings.transmit_start = changed.node.transmit_start;
-  // A contact names its port by index, which can mean another port after an insertion or a removal.
-  if (changed.node.ports.size() == settings.ports.size() || has_only_appended_ports(change_->configuration, changed)) {
-    settings.contacts = changed.node.contacts;
-    std::erase_if(settings.contacts,
-                  [&](const PlannedContact& contact) { return contact.port >= settings.ports.size(); });
-  }
+  settings.contacts = transfer_contacts(changed, change_->configuration);
   return {};
 }
 

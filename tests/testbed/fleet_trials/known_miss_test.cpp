@@ -41,6 +41,12 @@ TEST(KnownMissTest, LinkThatIsFasterThanItsPlanCostsNoShare) { expect_missed_sha
 // A chain of 34 satellites splits or merges about every second, and each change costs its rounds 1 to 5 s.
 TEST(KnownMissTest, FrequentPartitionsCostNoShare) { expect_missed_share(80020); }
 
+// A share is the difference of two capacities, so errors of 2% halve it.
+TEST(KnownMissTest, ShareBetweenTwoSimilarCapacitiesIsMet) { expect_missed_share(90127); }
+
+// A share falls, and the debt of the old one is repaid from the new one.
+TEST(KnownMissTest, DebtOfAnEarlierShareCostsNoLaterShare) { expect_missed_share(80151); }
+
 // Messages round the weights, so scaled ones give another run, and these fleets' ratios vary widely between runs.
 void expect_weight_scaling_violation(std::uint64_t fleet_seed) {
   RandomFleet fleet = make_random_fleet(fleet_seed);

@@ -112,6 +112,7 @@ TEST(LinkCasesTest, ChainOfThreeStationsCausesNoRepair) {
   for (const auto& [station, ground_node] : {std::pair(0, 1), {0, 2}, {0, 3}, {1, 2}, {1, 3}, {2, 0}})
     setup.hosts[scenario.get_ground_node(ground_node)].ports[station].intervals.clear();
   const RunRecord record = Simulation(scenario, std::move(setup)).finish_run();
+  EXPECT_EQ(list_statistics(record, 0).at(0).sender.acknowledged_files, 12U);
   EXPECT_EQ(list_statistics(record, 0).at(0).sender.repair_symbols, 0U);
 }
 
