@@ -90,10 +90,11 @@ Result<> ProductEvents::read_members(const Product& product, std::size_t min_fil
 
 Result<bool> ProductEvents::has_member_outside(const std::string& directory) {
   for (const std::string& file_id : members_.file_ids) {
-    ASSIGN_OR_RETURN(const auto text,
-                     context_.records.read_record(context_.get_key(members_.product.id, "members/" + file_id)));
+    const std::string key = context_.get_key(members_.product.id, "members/" + file_id);
+    ASSIGN_OR_RETURN(const auto text, context_.records.read_record(key));
+    if (!text) return make_error(ErrorCode::Unavailable, "the record {} has disappeared since it was listed", key);
     // An earlier version recorded no location.
-    if (text && *text != "\n" && !text->starts_with(directory + "/")) return true;
+    if (*text != "\n" && !text->starts_with(directory + "/")) return true;
   }
   return false;
 }
@@ -107,6 +108,7 @@ Result<bool> ProductEvents::announce_members(const std::string& state) {
   if (context_.destination != nullptr && context_.send_event) {
     const std::string location = context_.destination->get_location() + "/" + id;
     ASSIGN_OR_RETURN(const bool lacks_members, has_member_outside(location));
+    RETURN_IF_ERROR(context_.check_store());
     if (!lacks_members) data["location"] = location;
   }
   if (context_.send_event) {

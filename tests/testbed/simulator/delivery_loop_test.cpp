@@ -4,6 +4,7 @@
 
 #include <set>
 
+#include "releases/product_events.hpp"
 #include "storage/naming/product_metadata.hpp"
 #include "storage/rollback_detection/guarded_store.hpp"
 #include "storage/store_backends/open_store.hpp"
@@ -402,6 +403,60 @@ TEST_F(DeliveryLoopTest, DeliveryWaitsWhileARestoreLacksItsRecords) {
   run_loop(loop, 3min, 0h);
   EXPECT_THAT(list_records(), ElementsAre("later.finished", "scene.finished"));
   EXPECT_TRUE(result_.violations.empty());
+}
+
+/// A product whose members are all delivered, the second one under a fallback name.
+class ProductLocationTest : public DeliveryLoopTest {
+ protected:
+  ProductLocationTest() {
+    for (const char* file_id : {"first", "second"}) release_file(ground_, file_id, 0h, "product");
+    write_member_record("first", "bucket/product/a");
+    write_member_record("second", kFallbackLocation);
+  }
+
+  void write_member_record(const std::string& file_id, const std::string& location) {
+    require_value(records_->replace_record(kMemberDirectory + file_id, location + "\n"));
+  }
+
+  /// `inject_fault` runs after the first store check, which follows the listing of the members.
+  Result<bool> complete_product(std::function<void()> inject_fault = {}) {
+    const auto check_store = [&] {
+      Result<> result = check_result_;
+      if (inject_fault) std::exchange(inject_fault, {})();
+      return result;
+    };
+    const auto send_event = [this](auto /*type*/, auto /*subject*/, WallTime /*time*/, std::string_view data) {
+      events_.emplace_back(data);
+      return Result<>();
+    };
+    const DeliveryContext context{"imaging", *store_, *records_, check_store, &tenant_, send_event};
+    return ProductEvents(context).complete_product({"product", 2});
+  }
+
+  void expect_single_event_after_recovery() {
+    check_result_ = {};
+    write_member_record("second", kFallbackLocation);
+    EXPECT_EQ(complete_product(), true);
+    EXPECT_THAT(events_, ElementsAre(testing::Not(testing::HasSubstr("location"))));
+  }
+
+  static constexpr const char* kMemberDirectory = "deliveries/imaging/product.members/";
+  static constexpr const char* kFallbackLocation = "bucket/by-id/second/product/a";
+  std::vector<std::string> events_;
+};
+
+TEST_F(ProductLocationTest, NoEventIsSentIfAListedMemberRecordDisappears) {
+  EXPECT_FALSE(
+      complete_product([&] { require_value(records_->remove_record(kMemberDirectory + std::string("second"))); }));
+  expect_single_event_after_recovery();
+}
+
+TEST_F(ProductLocationTest, NoEventIsSentIfTheLocationsComeFromAnotherStore) {
+  EXPECT_FALSE(complete_product([&] {
+    write_member_record("second", "bucket/product/b");
+    check_result_ = make_error(ErrorCode::Conflict, "another store");
+  }));
+  expect_single_event_after_recovery();
 }
 
 }  // namespace
