@@ -6,6 +6,7 @@
 #include <cstring>
 
 #include "crypto/sha256.hpp"
+#include "storage/spool/description_repair.hpp"
 #include "storage/spool/spool_format.pb.h"
 #include "wire/protobuf_bytes.hpp"
 
@@ -267,6 +268,20 @@ Result<Bytes> parse_entry_manifest(ByteView frames, const SpoolHandle& handle) {
   }
   return make_error(ErrorCode::Corrupt, "both descriptions at offset {} of pack {:016x} are damaged",
                     handle.entry_offset, handle.pack);
+}
+
+bool restore_description_header(MutableByteView pack_bytes, const SpoolHandle& handle) {
+  if (get_inline_offset(handle) > pack_bytes.size()) return false;
+  for (const std::size_t offset : {0U, handle.frame_bytes}) {
+    const MutableByteView frame = pack_bytes.subspan(get_description_offset(handle) + offset, handle.frame_bytes);
+    if (!parse_frame(frame, get_location(handle))) continue;
+    auto header = load_object<FrameHeader>(frame);
+    std::ranges::copy(kFrameMagic, header.magic.begin());
+    header.body_bytes = static_cast<std::uint32_t>(frame.size() - sizeof(FrameHeader));
+    std::ranges::copy(view_object(header), frame.begin());
+    return true;
+  }
+  return false;
 }
 
 bool ScannedEntry::has_intact_content(ByteView pack_bytes) const {

@@ -4,6 +4,8 @@
 #include <ranges>
 #include <tuple>
 
+#include "storage/spool/description_repair.hpp"
+
 namespace crossflow {
 namespace {
 
@@ -141,6 +143,25 @@ class Recovery {
     return {};
   }
 
+  /// As scan_pack(), but also finds the open entries that only their location in the index delimits.
+  ScannedPack scan_indexed_pack(MutableByteView bytes, std::uint64_t pack) {
+    ScannedPack scanned = scan_pack(bytes, pack);
+    std::set<std::uint32_t> found_offsets;
+    for (const ScannedEntry& entry : scanned.entries) found_offsets.insert(entry.stored.record.handle.entry_offset);
+    for (const Candidate* candidate : list_candidates(pack)) {
+      if (candidate->has_final_state() || found_offsets.contains(candidate->get_handle().entry_offset)) continue;
+      if (!restore_description_header(bytes, candidate->get_handle())) continue;
+      // Only the new entry is taken, because the first scan has already repaired the others in `bytes`.
+      for (ScannedEntry& entry : scan_pack(bytes, pack).entries) {
+        if (found_offsets.insert(entry.stored.record.handle.entry_offset).second)
+          scanned.entries.push_back(std::move(entry));
+      }
+      std::ranges::sort(scanned.entries, {},
+                        [](const ScannedEntry& entry) { return entry.stored.record.handle.entry_offset; });
+    }
+    return scanned;
+  }
+
   Result<> load_pack(std::uint64_t pack) {
     const std::string path = packs_.get_path(pack, kPackSuffix);
     Result<Bytes> bytes = read_file(path);
@@ -149,7 +170,7 @@ class Recovery {
       return {};
     }
     RETURN_IF_ERROR(bytes);
-    ScannedPack scanned = scan_pack(*bytes, pack);
+    ScannedPack scanned = scan_indexed_pack(*bytes, pack);
     layouts_[pack].committed_bytes = scanned.committed_bytes;
     std::uint64_t accepted_bytes = scanned.committed_bytes;
     bool has_torn_entry = false;
