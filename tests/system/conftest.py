@@ -2,6 +2,8 @@
 
 import os
 import re
+import socketserver
+import sys
 from collections.abc import Generator, Iterator
 from typing import Any
 
@@ -9,6 +11,15 @@ import pytest
 
 from browser import Browser, start_browser
 from local_fleet import REPOSITORY, LocalFleet, create_fleet
+
+
+def print_handler_error(*_arguments: object) -> None:
+    print(f"a mock server's handler raised {sys.exception()!r}", file=sys.stderr)
+
+
+# The default prints a traceback, which parses source code. In Python 3.11, that aborts pytest with a SystemError if
+# pytest parses a test for its report at the same time.
+socketserver.BaseServer.handle_error = print_handler_error
 
 
 def names_installable_tool(skip_reason: str) -> bool:
