@@ -72,6 +72,12 @@ bool is_refusal(const ObservedSubmission& submission) {
   return submission.outcome == SubmissionOutcome::Refused || submission.outcome == SubmissionOutcome::Rejected;
 }
 
+/// Returns whether the spool admitted the upload, and so reserved its size, before a write failed with ENOSPC.
+bool is_refused_during_write(const ObservedSubmission& submission) {
+  return submission.outcome == SubmissionOutcome::Refused &&
+         submission.reason.find("No space left on device") != std::string::npos;
+}
+
 void add_file(LoadHistories& histories, const ScenarioTransfer& transfer, double start_s, std::optional<double> end_s) {
   for (const std::string_view tenant : {std::string_view(transfer.tenant), std::string_view()})
     histories[{transfer.node, tenant}].add_file(transfer.size_bytes, start_s, end_s);
@@ -158,6 +164,13 @@ LoadHistories build_load_histories(const Scenario& scenario, const RunObservatio
     std::optional<double> end_s = find_removal_time(row);
     if (end_s) *end_s += kDeletionSeconds;
     add_file(histories, scenario.transfers[row], start_s, end_s);
+  }
+  for (const ObservedSubmission& submission : observations.submissions) {
+    if (!is_refused_during_write(submission)) continue;
+    const auto first = start_times.find(submission.row);
+    const bool is_counted = first != start_times.end() && first->second <= submission.start_s &&
+                            find_removal_time(submission.row).value_or(INFINITY) >= submission.end_s;
+    if (!is_counted) add_file(histories, scenario.transfers[submission.row], submission.start_s, submission.end_s);
   }
   add_user_load(histories, observations);
   for (auto& [key, history] : histories) history.accumulate_changes();

@@ -110,6 +110,29 @@ TEST_F(PromiseCheckerTest, RefusalNeedsAFullSpoolOrDisk) {
   EXPECT_THAT(find_violations(), IsEmpty());
 }
 
+TEST_F(PromiseCheckerTest, UploadOccupiesTheSpoolUntilItsWriteFails) {
+  scenario_.faults = {{16, 0, FaultAction::DiskFull, 1}};
+  observations_.submissions.push_back({1, 15, 15.1, Refused});
+  observations_.submissions.push_back({0, 14, 16.5, Refused, std::nullopt, "the spool is full"});
+  EXPECT_THAT(find_violations(), ElementsAre(ExplicitRefusal));  // A refusal at admission reserves nothing.
+  ObservedSubmission& upload = observations_.submissions.back();
+  upload.reason = "state/spool/content/1.partial: No space left on device";
+  EXPECT_THAT(find_violations(), IsEmpty());
+  upload.start_s = 15.2;
+  EXPECT_THAT(find_violations(), ElementsAre(ExplicitRefusal));
+  upload.start_s = 14;
+  observations_.submissions.push_back({1, 17.1, 17.2, Refused});
+  EXPECT_THAT(find_violations(), ElementsAre(ExplicitRefusal));
+}
+
+TEST_F(PromiseCheckerTest, FailedWriteOfACountedFileAddsNoLoad) {
+  scenario_.spool_bytes = 2 * scenario_.transfers[0].size_bytes + scenario_.transfers[1].size_bytes;
+  scenario_.faults = {{5.4, 0, FaultAction::DiskFull, 1}};
+  observations_.submissions.push_back({0, 4, 5.5, Refused, std::nullopt, "No space left on device"});
+  observations_.submissions.push_back({1, 5, 5.1, Refused});
+  EXPECT_THAT(find_violations(), ElementsAre(ExplicitRefusal));
+}
+
 TEST_F(PromiseCheckerTest, UserFileExplainsRefusalsOnlyWhileItCanOccupyTheSpool) {
   observations_.submissions.push_back({1, 15, 15.1, Refused});
   observations_.releases.push_back({.key = {"a", "scene"}, .time_s = 12});
