@@ -6,6 +6,6 @@
   of row 19, which was written to a slow disk from 8.70 s. The disk became full at 9.40 s, and the upload failed with ENOSPC at 9.81 s.
   The checker assumed that no refused attempt had ever held space.
 - **Fix:** an attempt that ends with "No space left on device" counts from its start to its end, with no margin, unless its file is already counted.
-  A refusal at admission still counts for nothing.
+  It must overlap a full disk, because a reviewer found that a spurious ENOSPC could otherwise explain itself. A refusal at admission still counts for nothing.
 - **Cost:** none in the product. The checker depends on the text of ENOSPC; another text would cause a false violation, not hide one.
-- **Tests:** `UploadOccupiesTheSpoolUntilItsWriteFails` and `FailedWriteOfACountedFileAddsNoLoad`.
+- **Tests:** `UploadOccupiesTheSpoolUntilItsWriteFails`, `FailedWriteWithoutAFullDiskDoesNotExplainItself` and `FailedWriteOfACountedFileAddsNoLoad`.

@@ -72,6 +72,13 @@ bool is_refusal(const ObservedSubmission& submission) {
   return submission.outcome == SubmissionOutcome::Refused || submission.outcome == SubmissionOutcome::Rejected;
 }
 
+bool meets_full_disk(const Scenario& scenario, const ObservedSubmission& submission) {
+  return std::ranges::any_of(scenario.faults, [&](const ScenarioFault& fault) {
+    return fault.action == FaultAction::DiskFull && fault.node == scenario.transfers[submission.row].node &&
+           fault.at_s <= submission.end_s && fault.get_end_s() >= submission.start_s;
+  });
+}
+
 /// Returns whether the spool admitted the upload, and so reserved its size, before a write failed with ENOSPC.
 bool is_refused_during_write(const ObservedSubmission& submission) {
   return submission.outcome == SubmissionOutcome::Refused &&
@@ -166,7 +173,7 @@ LoadHistories build_load_histories(const Scenario& scenario, const RunObservatio
     add_file(histories, scenario.transfers[row], start_s, end_s);
   }
   for (const ObservedSubmission& submission : observations.submissions) {
-    if (!is_refused_during_write(submission)) continue;
+    if (!is_refused_during_write(submission) || !meets_full_disk(scenario, submission)) continue;
     const auto first = start_times.find(submission.row);
     const bool is_counted = first != start_times.end() && first->second <= submission.start_s &&
                             find_removal_time(submission.row).value_or(INFINITY) >= submission.end_s;
@@ -188,10 +195,7 @@ bool has_cause(const Scenario& scenario, const ObservedSubmission& refusal, Load
   if (exceeds_limits(scenario, transfer, {tenant.bytes + transfer.size_bytes, tenant.file_count + 1},
                      {total.bytes - tenant.bytes, total.file_count - tenant.file_count}))
     return true;
-  return std::ranges::any_of(scenario.faults, [&](const ScenarioFault& fault) {
-    return fault.action == FaultAction::DiskFull && fault.node == transfer.node && fault.at_s <= refusal.end_s &&
-           fault.get_end_s() >= refusal.start_s;
-  });
+  return meets_full_disk(scenario, refusal);
 }
 
 /// The refusals that are no violation, by satellite, tenant and priority, and then by their end.

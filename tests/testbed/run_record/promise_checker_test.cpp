@@ -125,6 +125,15 @@ TEST_F(PromiseCheckerTest, UploadOccupiesTheSpoolUntilItsWriteFails) {
   EXPECT_THAT(find_violations(), ElementsAre(ExplicitRefusal));
 }
 
+TEST_F(PromiseCheckerTest, FailedWriteWithoutAFullDiskDoesNotExplainItself) {
+  scenario_.spool_bytes = scenario_.transfers[1].size_bytes * 3 / 2;
+  observations_.submissions.push_back({1, 15, 15.1, Refused});
+  const auto violations = find_violations();
+  ASSERT_THAT(violations, testing::Contains(ExplicitRefusal));
+  observations_.submissions.back().reason = "No space left on device";
+  EXPECT_EQ(find_violations(), violations);
+}
+
 TEST_F(PromiseCheckerTest, FailedWriteOfACountedFileAddsNoLoad) {
   scenario_.spool_bytes = 2 * scenario_.transfers[0].size_bytes + scenario_.transfers[1].size_bytes;
   scenario_.faults = {{5.4, 0, FaultAction::DiskFull, 1}};
