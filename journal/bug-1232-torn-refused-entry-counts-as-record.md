@@ -1,21 +1,21 @@
-# Bug 1232: the fault checker takes the torn entry of a refused attempt for a record (open)
+# Bug 1232: the entry of a refused attempt stays in its pack
 
 **Found.** By fault seed 714862: `row 5 of sat-0 is accepted, but neither intact in its spool nor durable in the store`.
 
-**How it shows.** Write errors tore an append of row 5 and prevented its removal, so the spool refused the file. The torn entry stayed
-after the commit marker of `e1cd424193c6ad9d-480.pack`. A later attempt was accepted into `c60ec5c911ab6cb3-51040.pack`. The operator
-then deleted that pack and the index, which destroyed the content and both records of the acceptance. The next start did not know the file.
+**How it showed.** Write errors tore an append of row 5 and prevented its removal, so the spool refused the file. The torn entry stayed
+after the commit marker. A later attempt was accepted into another pack. The operator then deleted that pack and the index. The checker
+counted the torn entry as a record and required a `failed` transfer, but recovery drops it as an interrupted write.
 
-**Cause.** `collect_evidence()` counts every parsable description as a record, so the checker requires a `failed` transfer.
-Recovery drops a torn entry after the last commit marker as an interrupted write.
+**Cause.** The spool tried the truncation only once. For the same reason, a refused file whose entry was intact came back at the next start,
+even after days of a working volume.
 
-**Why recovery is unchanged.** If the client never repeats the refused attempt, and the operator deletes the index, the same torn entry is
-the only trace of the file. That history requires no transfer, so recovery cannot answer both as the checker demands. Repeating the failed
-truncation before later acceptances would remove this seed's entry, but not one whose truncation keeps failing; it was not built.
+**Fix.** The spool remembers where the refused entries of a shared pack begin, and each check of its volume repeats the truncation until it
+succeeds. A pack whose removal fails keeps its name, so that the repetition finds it. The checker is unchanged.
 
-**Proposed fix.** In `collect_evidence()`, skip a torn entry that follows the last commit marker and that the index does not name.
-That relaxes the checker, so it needs an independent review, and is not applied.
+**Remainder.** A refused entry still outlasts a process that ends before its volume works again. Recovery must drop it if it is torn:
+if the client never repeats the attempt, the same bytes belong to no transfer.
 
-**Cost.** None.
+**Cost.** One truncation and sync for each check while such an entry exists.
 
-**Test.** `test_torn_entry_of_a_refused_attempt_is_no_record_of_a_deleted_file`, expected to fail.
+**Tests.** `RefusedEntryTest.RefusedFileIsRemovedOnceTheVolumeWorks` fails without the fix. `FailingSeedTest.RefusedAttemptLeavesNoRecord` runs the
+seed, whose later random draws the fix also shifts.

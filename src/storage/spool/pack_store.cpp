@@ -3,6 +3,7 @@
 #include <charconv>
 #include <set>
 #include <tuple>
+#include <utility>
 
 #include "storage/file_system/buffer_cursor.hpp"
 #include "storage/file_system/damaged_file_reader.hpp"
@@ -13,6 +14,10 @@ namespace {
 constexpr std::uint64_t kTargetPackBytes = 1 << 20;
 /// A file is unreadable if it fails this often while the probe succeeds. Random failures do that once in 4 billion.
 constexpr int kReadAttemptCount = 16;
+
+Result<> truncate_durably(File& file, std::uint64_t size) {
+  return file.set_size(size).and_then([&] { return file.sync_data(); });
+}
 }  // namespace
 
 std::string format_spool_name(std::uint64_t number, std::string_view suffix) {
@@ -78,9 +83,11 @@ Result<> PackStore::rename_pack(std::uint64_t pack, std::string_view suffix) {
 void PackStore::remove_pack(std::uint64_t pack) {
   std::unique_lock lock(name_mutex_);
   const std::string path = get_pack_path(pack);
-  version_suffixes_.erase(pack);
+  auto suffix = version_suffixes_.extract(pack);
   lock.unlock();
-  std::ignore = file_system_.remove_path(path);
+  if (ignore_error(ErrorCode::NotFound, file_system_.remove_path(path))) return;
+  lock.lock();
+  version_suffixes_.insert(std::move(suffix));  // The pack still has this name.
 }
 
 std::uint64_t PackStore::draw_number() {
@@ -178,9 +185,11 @@ Result<std::uint64_t> PackStore::write_entries(std::uint64_t pack, std::uint64_t
   if (result) result = file_system_.sync_directory(directory_);
   if (result && finish) result = finish();
   if (!result) {
-    // If this fails too, the refused files can reappear at the next start, intact.
-    std::ignore = pack_file->set_size(offset).and_then([&] { return pack_file->sync_data(); });
+    // Until the truncation succeeds, the refused files can reappear at the next start, intact.
+    const Result<> truncation = truncate_durably(*pack_file, offset);
     if (offset == 0) remove_pack(pack);
+    const std::lock_guard lock(mutex_);
+    if (!truncation && pack == shared_pack_) refused_offsets_[pack] = offset;
     return tl::make_unexpected(result.error());
   }
   const Result<> marker_result = sync_commit_marker(*pack_file, end);
@@ -192,6 +201,19 @@ Result<std::uint64_t> PackStore::write_entries(std::uint64_t pack, std::uint64_t
     layout.live_ranges[file->record.handle.entry_offset] = get_entry_end(file->record.handle);
   layout.committed_bytes = end;
   return end + kPackUnitBytes;
+}
+
+bool PackStore::repeat_truncations() {
+  std::unique_lock lock(mutex_);
+  auto offsets = std::exchange(refused_offsets_, {});
+  lock.unlock();
+  std::erase_if(offsets, [this](const auto& entry) {
+    const auto file = open_pack(entry.first, OpenMode::Write);
+    return file ? truncate_durably(**file, entry.second).has_value() : file.error().code == ErrorCode::NotFound;
+  });
+  lock.lock();
+  refused_offsets_.merge(offsets);
+  return refused_offsets_.empty();
 }
 
 Result<> PackStore::rewrite_entry(const SpoolHandle& handle) {

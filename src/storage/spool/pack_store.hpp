@@ -62,6 +62,9 @@ class PackStore {
   /// Makes read_content() use `file` for a content file that does not have its name yet. Null ends that.
   void set_upload_file(std::uint64_t content_file, std::shared_ptr<File> file);
 
+  /// Removes the refused entries that a write error has left in shared packs. Returns whether none remains.
+  bool repeat_truncations();
+
   /// Fails if the volume cannot write and sync a new file, unless it is only full.
   Result<> probe_volume();
   /// Repeats `read` after an I/O error. Fails with Corrupt if the error persists although the volume works.
@@ -115,6 +118,8 @@ class PackStore {
   Random random_{0};
   std::map<std::uint64_t, PackLayout> layouts_;
   std::map<std::uint64_t, std::shared_ptr<File>> upload_files_;
+  /// Where the refused entries of a shared pack begin. No such pack receives another entry.
+  std::map<std::uint64_t, std::uint64_t> refused_offsets_;
   std::shared_ptr<CommitGroup> open_group_;  ///< Its first caller waits for append_mutex_.
   std::uint64_t shared_pack_ = 0;            ///< Receives the next group if layouts_ still has it.
   std::uint64_t shared_pack_bytes_ = 0;

@@ -249,6 +249,7 @@ class DiskSpool final : public Spool, private UploadTarget, private MigrationTar
     if (has_io_error_) RETURN_IF_ERROR(packs_.probe_volume());
     has_io_error_ = false;
     repeat_removals();
+    if (!packs_.repeat_truncations()) needs_check_ = true;
     if (has_index_error_.exchange(false)) compact_index();  // The new file avoids a bad block.
     if (const auto records = markers_.get_unindexed_records(); records.empty() || commit_to_index(records))
       markers_.remove_markers();

@@ -13,5 +13,7 @@ TEST(FailingSeedTest, StagedFileWithAFlippedBitIsNotReleased) {
 
 TEST(FailingSeedTest, QueuedFilesLeaveAfterTheLastFault) { EXPECT_TRUE(run_fault_trial(421116).violations.empty()); }
 
+TEST(FailingSeedTest, RefusedAttemptLeavesNoRecord) { EXPECT_TRUE(run_fault_trial(714862).violations.empty()); }
+
 }  // namespace
 }  // namespace crossflow
