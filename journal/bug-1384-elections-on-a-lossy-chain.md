@@ -1,14 +1,15 @@
 # Bug 1384: needless elections on a lossy chain
 
-**Found.** Recorded in [splits and merges](splits-and-merges.md). The last of 16 satellites with 20% loss started 2 to 12 elections a minute.
+**Found.** Recorded in [splits and merges](splits-and-merges.md). The last of 16 satellites with 20% loss changes its coordinator 0 to 13 times in 40 s, over 12 seeds.
 
-**Cause.** The election timeout was two periods, whatever the variation of the announcements' latency.
+**Cause.** The election timeout is two periods, and retransmissions delay some announcements by more than one.
 
-**Fix.** It also covers eight mean deviations of that latency, up to the announcement's validity of four periods. With four deviations, one of 12 runs still had an election, and with eight none.
+**Failed attempt.** The timeout also covered eight mean deviations of the announcements' latency. That ended these elections, but a dead coordinator was then replaced
+after up to four rounds, while two are promised. It is reverted ([bug 1681](bug-1681-coordinator-is-replaced-late.md)).
 
-**Cost.** On a path with varying latency, a lost coordinator is replaced up to two periods later. The mean share ratio of 91 difficult fleets was 0.805 without the change and 0.810 with it.
+**Still open.** Two periods after an announcement, a member has received the same from a dead coordinator as from one whose next announcement is over a period late. It must
+start an election in the first case, and so also does in the second. The late announcement ends it. The mean share ratio of 91 difficult fleets was 0.805 without the attempt and 0.810 with it.
 
-**Still open.** That cost breaks the promise of two rounds, so `CoordinatorIsReplacedAfterTwoRoundsDespiteVaryingLatency` is expected to fail.
-An attempt to undo the change failed `RecoveryTest` for a coordinator (0.85 instead of 0.90 in one second), whose cause was not traced.
+**Cost.** None.
 
-**Test.** `LinkCasesTest.RetransmissionsOnALossyChainCauseNoElection`. On the current mesh, its seed also passes without the change.
+**Test.** `RetransmissionsOnALossyChainCauseNoElection` is expected to fail. It has four seeds, because the first one alone has no election.

@@ -1,5 +1,4 @@
 // Announcements and allocations that arrive late or never.
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "control/message_codec.hpp"
@@ -62,7 +61,7 @@ TEST_F(LateMessageTest, CoordinatorIsReplacedAfterTwoRoundsDespiteVaryingLatency
   const ControlCounters& counters = mesh.get_controller(1).get_counters();
   const std::uint64_t change_count = counters.coordinator_changes;
   pause_node(0, 2 * kPeriod + 50ms);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(counters.coordinator_changes, change_count + 1), "coordinator_changes");
+  EXPECT_EQ(counters.coordinator_changes, change_count + 1);
 }
 
 TEST_F(LateMessageTest, LostAllocationsCostNoShare) {

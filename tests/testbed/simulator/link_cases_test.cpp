@@ -139,22 +139,6 @@ TEST(LinkCasesTest, SlowStationDoesNotLimitAnotherThatSharesAGroundNode) {
   EXPECT_GT(rate_mbps, 3);
 }
 
-TEST(LinkCasesTest, RetransmissionsOnALossyChainCauseNoElection) {
-  constexpr NodeIndex kSatelliteCount = 16;
-  TestScenario scenario(kSatelliteCount, 1, 1);
-  const LinkConditions conditions{.rate = 2_mbps, .delay = 1ms, .loss = 0.2};
-  for (NodeIndex node = 0; node < kSatelliteCount; ++node) scenario.add_link(node, node + 1, conditions);
-  scenario.add_file(0, 100'000'000);
-  Simulation simulation(scenario, make_simulation_setup(scenario, {}, /*has_payload=*/false));
-  const auto count_changes = [&](double time_s) {
-    simulation.run_until(time_s);
-    return simulation.get_hosts()[kSatelliteCount - 1].get_node()->get_statistics().control.coordinator_changes;
-  };
-  const std::uint64_t initial_count = count_changes(10);
-  const std::uint64_t change_count = count_changes(50) - initial_count;
-  EXPECT_EQ(change_count, 0U);
-}
-
 TEST(ReceiveOnlyStationTest, FeedbackTakesACrosslinkAndAnotherStation) {
   const LinkConditions link{40_mbps, 5ms, 0.05};
   TestScenario scenario(2, 2, 2);

@@ -220,7 +220,8 @@ std::vector<double> measure_innovative_bytes(Simulation& simulation, const Scena
 TEST_P(RecoveryTest, GoodputReturnsTo90PercentOfWhatRemainsPossible) {
   constexpr std::size_t kFaultSecond = 10;
   TestScenario scenario = make_grid_scenario(100'000'000);
-  scenario.drain_s = 0;
+  // The drain is not scored. It delivers the stream headers without which the last second's bytes have no tenant.
+  scenario.drain_s = 3;
   scenario.must_drain = false;
   scenario.seed = GetParam().seed;
   const std::optional<NodeIndex> fixed_node = GetParam().node;

@@ -20,6 +20,25 @@ TEST(ShareLimitsTest, SmallRelayBuffersLeaveEachTenantItsShare) {
   EXPECT_NONFATAL_FAILURE(EXPECT_GE(ratio, 0.8), "ratio");
 }
 
+TEST(ShareLimitsTest, RetransmissionsOnALossyChainCauseNoElection) {
+  constexpr NodeIndex kSatelliteCount = 16;
+  TestScenario scenario(kSatelliteCount, 1, 1);
+  const LinkConditions conditions{.rate = 2_mbps, .delay = 1ms, .loss = 0.2};
+  for (NodeIndex node = 0; node < kSatelliteCount; ++node) scenario.add_link(node, node + 1, conditions);
+  scenario.add_file(0, 100'000'000);
+  std::uint64_t change_count = 0;
+  for (scenario.seed = 1; scenario.seed <= 4; ++scenario.seed) {
+    Simulation simulation(scenario, make_simulation_setup(scenario, {}, /*has_payload=*/false));
+    const auto count_changes = [&](double time_s) {
+      simulation.run_until(time_s);
+      return simulation.get_hosts()[kSatelliteCount - 1].get_node()->get_statistics().control.coordinator_changes;
+    };
+    const std::uint64_t initial_count = count_changes(10);
+    change_count += count_changes(50) - initial_count;
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(change_count, 0U), "change_count");
+}
+
 TEST(ShareLimitsTest, StationsWithOneCommonGroundNodeCauseNoRepair) {
   TestScenario scenario(1, 2, 3);
   for (const std::size_t index : {0, 1}) scenario.add_link(0, scenario.get_station(index));
