@@ -29,7 +29,8 @@ Bytes encode_key_offer(const OneWayKey& key, ByteView certificate, WallTime time
 
 WallTime get_key_offer_time(ByteView offer) { return WallTime(Duration(load_little_endian<std::int64_t>(&offer[1]))); }
 
-Result<OneWayKey> KeyOfferAcceptor::accept_offer(ByteView datagram, WallClock wall_clock, TimePoint now) {
+Result<OneWayKey> KeyOfferAcceptor::accept_offer(ByteView datagram, WallClock wall_clock, TimePoint now,
+                                                 const std::function<bool(const NodeIdentity&)>& is_usable) {
   if (datagram.size() <= kCertificateOffset + kPacketTagBytes)
     return make_error(ErrorCode::Corrupt, "the key offer has only {} bytes", datagram.size());
   const ByteView body = datagram.first(datagram.size() - kPacketTagBytes);
@@ -41,6 +42,8 @@ Result<OneWayKey> KeyOfferAcceptor::accept_offer(ByteView datagram, WallClock wa
     return make_error(ErrorCode::Unauthenticated,
                       "the key offer of {} is corrupt or is for another station certificate", key.peer.name);
   }
+  if (is_usable && !is_usable(key.peer))
+    return make_error(ErrorCode::Unauthenticated, "this port cannot use the key offer of {}", key.peer.name);
 
   const WallTime time = get_key_offer_time(datagram);
   const WallTime own_time = wall_clock.to_wall_time(now);

@@ -1,6 +1,7 @@
 // The packet that gives a station the key of an open-loop session, and the station's protection against its replay.
 #pragma once
 
+#include <functional>
 #include <set>
 #include <utility>
 
@@ -22,7 +23,9 @@ class KeyOfferAcceptor {
  public:
   KeyOfferAcceptor(const Credentials& credentials, TimePoint now) : credentials_(credentials), start_time_(now) {}
 
-  Result<OneWayKey> accept_offer(ByteView datagram, WallClock wall_clock, TimePoint now);
+  /// An authentic offer whose sender fails `is_usable` is refused but not remembered, so another port can accept it.
+  Result<OneWayKey> accept_offer(ByteView datagram, WallClock wall_clock, TimePoint now,
+                                 const std::function<bool(const NodeIdentity&)>& is_usable = {});
 
  private:
   const Credentials& credentials_;

@@ -47,8 +47,10 @@ class Link::State {
       if (!offer_probe_time) offer_probe_time = now;
       if (now < *offer_probe_time + kOfferProbeTimeout) return;
     }
-    Result<OneWayKey> key = acceptor.accept_offer(datagram, plan.wall_clock, now);
-    if (has_live_session && !(key && is_session_abandoned(key->peer, datagram))) {
+    Result<OneWayKey> key = acceptor.accept_offer(datagram, plan.wall_clock, now, [&](const NodeIdentity& sender) {
+      return !has_live_session || is_session_abandoned(sender, datagram);
+    });
+    if (has_live_session && !key) {
       key_retry_time = now + kMinKeyOfferInterval;
       return;
     }

@@ -11,11 +11,12 @@ class OpenLoopTakeoverTest : public testing::Test {
  protected:
   void SetUp() override { ASSERT_TRUE(pair_.run_until_usable()); }
 
-  void deliver_offer(const Credentials& satellite, TimePoint offer_time) {
-    const Bytes offer =
+  Bytes deliver_offer(const Credentials& satellite, TimePoint offer_time) {
+    Bytes offer =
         encode_key_offer(satellite.encapsulate_key(pair_.receiver.credentials->get_certificate(), ++seed_).value(),
                          satellite.get_certificate(), WallClock().to_wall_time(offer_time));
     pair_.receiver.link->handle_key_offer(offer, acceptor_, pair_.now);
+    return offer;
   }
 
   /// Polls neither link, so the station's probes stay unsent, as they stay queued behind a narrow return path.
@@ -44,6 +45,18 @@ TEST_F(OpenLoopTakeoverTest, OfferThatMayPrecedeTheSessionDoesNotEndIt) {
 TEST_F(OpenLoopTakeoverTest, OfferOfAnotherSatelliteEndsNoSession) {
   deliver_offers(*make_simulated_credentials({3, Role::Satellite, "other"}, {/*has_payload=*/false}), 3);
   EXPECT_EQ(pair_.receiver.down_count, 0U);
+}
+
+TEST_F(OpenLoopTakeoverTest, OfferThatOnePortIgnoresIsAcceptedOnceByAnother) {
+  const auto satellite = make_simulated_credentials({3, Role::Satellite, "other"}, {/*has_payload=*/false});
+  deliver_offers(*satellite, 3);
+  pair_.now += kKeyOfferLifetime;
+  const Bytes offer = deliver_offer(*satellite, pair_.now);
+  for (const bool is_first_copy : {true, false}) {
+    LinkEndpoint other_port(pair_.options.settings, pair_.receiver.plan, pair_.receiver.credentials->get_identity());
+    other_port.link->handle_key_offer(offer, acceptor_, pair_.now);
+    EXPECT_EQ(other_port.get_status().is_open_loop, is_first_copy) << other_port.get_status().connection_error;
+  }
 }
 
 TEST_F(OpenLoopTakeoverTest, OfferEndsNoSessionWhosePeerAnswers) {
