@@ -52,8 +52,7 @@ def test_declaration_fails_if_it_cannot_be_synced(fleet: LocalFleet) -> None:
 
 
 @pytest.mark.skipif(not shutil.which("strace"), reason="needs strace")
-@pytest.mark.parametrize("signal_number", [signal.SIGTERM, pytest.param(signal.SIGKILL, marks=pytest.mark.xfail(
-    strict=False, raises=AssertionError, reason="the command's ID is recorded after its declarations"))])
+@pytest.mark.parametrize("signal_number", [signal.SIGTERM, signal.SIGKILL])
 def test_declaration_during_a_stop_succeeds(fleet: LocalFleet, signal_number: signal.Signals) -> None:
     operator, command_id, index_path = restart_with_sync_fault(fleet, "delay_enter=1500000")
     source = fleet.nodes["source"]
@@ -63,6 +62,19 @@ def test_declaration_during_a_stop_succeeds(fleet: LocalFleet, signal_number: si
     source.start()
     operator.run_command("result", command_id)
     assert wait_for_names(source, 1) == ["tile-0"]
+
+
+@pytest.mark.skipif(not shutil.which("strace"), reason="needs strace")
+def test_resumed_declaration_without_its_record_reports_the_interruption(fleet: LocalFleet) -> None:
+    operator, command_id, index_path = restart_with_sync_fault(fleet, "delay_enter=1500000")
+    source = fleet.nodes["source"]
+    wait_until(lambda: index_path.stat().st_size > 0)
+    source.stop(signal.SIGKILL)
+    for path in fleet.directory.rglob("send-watched-commands"):
+        path.unlink()  # As if its write had failed.
+    source.command_prefix = []
+    source.start()
+    assert "an interrupted attempt may have declared" in operator.run_command("result", command_id, exit_code=5).stderr
 
 
 def test_declaration_that_awaits_the_start_covers_more_files_than_the_status_records(fleet: LocalFleet) -> None:

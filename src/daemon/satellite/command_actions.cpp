@@ -32,41 +32,45 @@ std::string list_watched_entries(const CommandResources& resources) {
   return text.empty() ? "the satellite watches no directory\n" : text;
 }
 
-/// Has the IDs of the last `send-watched` commands that have declared a file, because such a file no longer waits when
-/// the command is resumed.
+/// Has the IDs of the last `send-watched` commands that have selected a file, because a declared file no longer waits
+/// when the command is resumed.
 constexpr const char* kDeclarationRecordName = "/send-watched-commands";
 constexpr std::size_t kMaxDeclarationRecordBytes = 2048;
 
 /// A command can wait hours for a contact. Its statement cannot cover what is written meanwhile.
 Result<std::string> send_watched_files(const CommandResources& resources, const CommandAttempt& attempt) {
   const std::string& path = attempt.command.body.recover_spool().name();
-  std::size_t changed_count = 0;
-  const auto is_selected = [&](WatchStatus& status, const std::string& file_path) {
-    const std::optional<WallTime> change_time = status.observations.observe_file(file_path);
-    if (!change_time) return false;
-    const bool has_changed = std::chrono::floor<std::chrono::milliseconds>(*change_time) > attempt.issue_time;
-    if (has_changed) ++changed_count;
-    return !has_changed;
-  };
   const std::string record_path = resources.configuration.state_directory + kDeclarationRecordName;
   const std::string line = format_short_hash(attempt.command.id) + '\n';
   const std::string record(as_string_view(read_whole_file(get_posix_file_system(), record_path).value_or(Bytes())));
   const bool has_earlier_files = record.find(line) != std::string::npos;
+  bool needs_record = !has_earlier_files;
+  std::size_t changed_count = 0;
+  const auto is_selected = [&](WatchStatus& status, const std::string& file_path) {
+    const std::optional<WallTime> change_time = status.observations.observe_file(file_path);
+    if (!change_time) return false;
+    if (std::chrono::floor<std::chrono::milliseconds>(*change_time) > attempt.issue_time) {
+      ++changed_count;
+      return false;
+    }
+    // The record precedes the first declaration. That takes effect even if this fails, as on a full volume.
+    if (std::exchange(needs_record, false)) {
+      std::ignore = replace_file(get_posix_file_system(), record_path,
+                                 as_byte_view(line + record.substr(0, kMaxDeclarationRecordBytes)));
+    }
+    return true;
+  };
   std::size_t file_count = 0;
   for (DirectoryWatcher& watcher : resources.watchers) {
     WatchStatus& status = watcher.get_status();
     ASSIGN_OR_RETURN(const std::size_t count,
                      status.declare_finished(path, std::bind_front(is_selected, std::ref(status))));
-    // The declarations take effect even if this fails.
-    if (count > 0 && !has_earlier_files) {
-      std::ignore = replace_file(get_posix_file_system(), record_path,
-                                 as_byte_view(line + record.substr(0, kMaxDeclarationRecordBytes)));
-    }
     file_count += count;
   }
   if (file_count + changed_count == 0 && !has_earlier_files) {
     return make_error(ErrorCode::NotFound,
-                      "no watched file waits at {}; 'crossflow fleet list-watched' shows the paths", path);
+                      "no watched file waits at {}{}; 'crossflow fleet list-watched' shows the paths", path,
+                      attempt.is_resumed ? ", but an interrupted attempt may have declared some" : "");
   }
   std::string text = fmt::format("the watch now treats {} files as finished", file_count);
   if (has_earlier_files) text += ", besides those of an interrupted attempt";
