@@ -6,8 +6,12 @@
 
 **Fix.** A replacement whose chain leaves the members counts as one with any member of the same name. That needs no change on a satellite.
 
-**Cost.** A product in which a lost member shares its name with another member is reported as incomplete.
+That failed if C had another name than A. The satellite therefore refuses a replacement whose name differs from that of the member that it replaces.
 
-**Test.** `test_replacement_of_an_undelivered_replacement_completes_no_product`.
+**Cost.** A product in which a lost member shares its name with another member is reported as incomplete. A replacement needs `--name` if its file was renamed.
 
-**Open.** If C has another name than A, the store has the same records as if B had been a lost member, which C must count for. The test's last case is expected to fail.
+**Tests.** `test_replacement_of_an_undelivered_replacement_completes_no_product` and `test_replacement_needs_the_name_of_its_member`.
+
+**Open** if the satellite has no record of the replaced file, as after the loss of its spool. Take a product with the delivered A, and a new C with another name that replaces an unknown B.
+If B was a lost member, C must complete the product. If B was a lost replacement of A, it must not. The satellite and the store have the same records in both cases, so a refusal would
+also prevent the recovery of each lost member. The first test's last case is expected to fail.

@@ -58,6 +58,36 @@ def test_replacement_of_an_undelivered_replacement_completes_no_product(fleet, r
     assert "completed" in deliver_member("red", *last_options)
 
 
+def send_named_member(node, file_id, name, contents, *options, exit_code=0):
+    metadata = "--metadata", "crossflow.product=order", "--metadata", "crossflow.product_file_count=2"
+    node.send_files("--file-id", file_id, "--name", name, *metadata, *options, "-", input=contents, exit_code=exit_code)
+
+
+def test_replacement_needs_the_name_of_its_member(fleet):
+    source = fleet.add_node("source", "satellite")
+    source.start()
+    send_named_member(source, "first", "blue", "contents")
+    send_named_member(source, "second", "blue-2", "contents", "--replaces", "first", exit_code=2)
+    send_named_member(source, "second", "blue", "contents", "--replaces", "first")
+    source.run_client("cancel", f"{TENANT}/second")
+    send_named_member(source, "third", "blue-2", "contents", "--replaces", "second", exit_code=2)
+    send_named_member(source, "third", "blue", "contents", "--replaces", "second")
+    source.send_files("--replaces", "first", "--name", "other", "-", input="no member")
+
+
+def test_resend_accepts_the_copy_that_an_earlier_version_has_made(fleet):
+    configure_commanded_fleet(fleet)
+    source = fleet.nodes["source"]
+    del source.settings["transmit_start"]
+    operator = start_commanded_fleet(fleet)
+    send_named_member(fleet.nodes["relay-0"], "member", "blue", "first", "--wait")
+    send_named_member(source, "member", "blue", "second", "--wait", exit_code=6)
+    send_named_member(source, "copy", "blue", "second")  # It lacks crossflow.replaces.
+    send_named_member(source, "other", "blue", "third")
+    operator.run_command("resend", f"{TENANT}/member", "--node", "source", "--file-id", "copy")
+    operator.run_command("resend", f"{TENANT}/member", "--node", "source", "--file-id", "other", exit_code=6)
+
+
 def test_resent_copy_of_a_changed_member_completes_no_product(fleet):
     def send_member(node, file_id, contents, exit_code=0):
         metadata = "--metadata", "crossflow.product=order", "--metadata", "crossflow.product_file_count=2"

@@ -204,9 +204,20 @@ Result<SubmitResponse> TransferService::resend_transfer(const TransferKey& key, 
     request.metadata.erase(kProductFileCountKey);
   }
   // The ground may have released the source's ID as a member too.
-  if (request.metadata.contains(kProductIdKey)) request.metadata.emplace(kReplacedIdKey, key.file_id);
-  SpooledContentReader contents(node_.get_spool(), record, tasks_);
-  return submit_file(request, contents).map_error([](Error error) {
+  const bool has_new_key =
+      request.metadata.contains(kProductIdKey) && request.metadata.emplace(kReplacedIdKey, key.file_id).second;
+  const auto submit_copy = [&] {
+    SpooledContentReader contents(node_.get_spool(), record, tasks_);
+    return submit_file(request, contents);
+  };
+  ASSIGN_OR_RETURN(const auto earlier_copy, node_.get_spool().find_record({key.tenant, new_file_id}));
+  Result<SubmitResponse> response = submit_copy();
+  // An earlier version made its copy without that key.
+  if (!response && response.error().code == ErrorCode::Conflict && has_new_key && earlier_copy) {
+    request.metadata.erase(kReplacedIdKey);
+    if (Result<SubmitResponse> repeated = submit_copy()) return repeated;
+  }
+  return response.map_error([](Error error) {
     if (error.code == ErrorCode::Corrupt) error.message += "; 'crossflow fleet export' sends the readable bytes";
     return error;
   });
