@@ -5,10 +5,12 @@ if it was then read or touched, or if it had been renamed itself before the appe
 
 **Cause.** No event reports a write until the node lists the directory, and the fixes of bugs 1209 and 1210 accept these timestamps.
 
-**Open.** A write and a `touch`, or a read in the same tick, leave the timestamps of a `touch` alone. Within one tick, a write and a rename leave the same ones in either order.
-Making these files wait is what caused bugs 1209 and 1210 for correct producers, whereas this producer does not rename last.
-`IN_MODIFY` on ignored directories would show the order where they are watched. It was not tried: their writes could overflow that queue, which strands renamed files.
+**Fix.** A write and a `touch`, or a read in the same tick, leave the timestamps of a `touch` alone, so only events can tell. A third inotify instance
+watches the ignored directories for `IN_MODIFY`, and a write behind `IN_MOVE_SELF` voids the rename. The second instance cannot do that, because its overflow strands renamed files (bug 1008).
 
-**Cost.** None.
+**Cost.** That instance, and a second watch and listing of each ignored directory. The kernel queues an event for each write there, but wakes nobody.
 
-**Test.** `test_append_after_the_rename_of_a_directory_voids_it` is expected to fail.
+**Test.** `test_append_after_the_rename_of_a_directory_voids_it`.
+
+**Open** if the directory had no watch, or if that queue has overflowed. A `touch`, and an append with a `touch`, then leave the same events and timestamps, and the node
+has never seen the earlier size. Making both wait was built as the fix of bug 1204, and stranded a correct producer's files (bug 1209). The test's last two cases are expected to fail.

@@ -41,14 +41,16 @@ void install_signal_handler() {
 
 }  // namespace
 
+bool has_local_volume(int descriptor) {
+  struct statfs volume{};
+  return fstatfs(descriptor, &volume) == 0 &&
+         std::ranges::count(kLocalFileSystems, static_cast<std::uint32_t>(volume.f_type)) != 0;
+}
+
 WriterState acquire_read_lease(int descriptor) {
   static std::once_flag installation;
   std::call_once(installation, install_signal_handler);
-  struct statfs volume{};
-  if (fstatfs(descriptor, &volume) != 0 ||
-      std::ranges::count(kLocalFileSystems, static_cast<std::uint32_t>(volume.f_type)) == 0 ||
-      fcntl(descriptor, F_SETSIG, SIGRTMIN) != 0)
-    return WriterState::Unknown;
+  if (!has_local_volume(descriptor) || fcntl(descriptor, F_SETSIG, SIGRTMIN) != 0) return WriterState::Unknown;
   if (fcntl(descriptor, F_SETLEASE, F_RDLCK) == 0) return WriterState::Absent;
   return errno == EAGAIN ? WriterState::Present : WriterState::Unknown;
 }

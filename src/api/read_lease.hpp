@@ -10,6 +10,8 @@ namespace crossflow {
 /// A writer is any descriptor or shared mapping that can write to the file, through any of its links.
 enum class WriterState : std::uint8_t { Absent, Present, Unknown };
 
+/// Returns true if this kernel sees each writer of the volume of `descriptor`.
+bool has_local_volume(int descriptor);
 /// Takes a read lease on `descriptor` if the result is Absent. The lease ends when the descriptor closes, or as soon as
 /// a writer opens or truncates the file. The kernel answers only the owner of a local file, or a process with
 /// CAP_LEASE.

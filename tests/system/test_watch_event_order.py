@@ -1,8 +1,10 @@
 """A marker or the rename of a directory finishes no file that follows it, however closely."""
 
+import hashlib
 import os
 import shutil
 import subprocess
+import sys
 import time
 from pathlib import Path
 
@@ -16,6 +18,7 @@ from watching import (
     add_watching_source,
     list_transfers,
     pause_process,
+    wait_for_entries,
     wait_for_watch,
     write_and_rename,
 )
@@ -63,6 +66,54 @@ def test_order_of_a_marker_and_a_file_outlasts_a_stop(fleet):
     source.stop()
     source.start()
     assert list_sizes(source, directory) == []
+
+
+def test_order_that_an_earlier_version_has_saved_applies(fleet):
+    source, directory = start_watch(fleet)
+    source.stop()
+    write_within_one_tick(directory / ".done", directory / "scene")
+    status = (directory / "scene").stat()
+    seconds, nanoseconds = divmod(status.st_ctime_ns, 10**9)
+    key = f"{status.st_ino} {status.st_size} {status.st_mtime_ns} {seconds}.{nanoseconds} /.done precedes /scene"
+    [index_path] = fleet.directory.rglob("*.declared")
+    index_path.write_bytes(hashlib.sha256(key.encode()).digest())
+    source.start()
+    assert list_sizes(source, directory) == []
+
+
+@needs_mounts
+@pytest.mark.parametrize("is_same_tick", [False, pytest.param(True, marks=unobserved_order)])
+def test_chmod_of_a_marker_covers_no_later_file(fleet, is_same_tick):
+    def write_and_change_mode():
+        write_within_one_tick(marker, path)
+        wait_until(lambda: marker.chmod(0o664) or is_same_tick or marker.stat().st_ctime_ns > path.stat().st_ctime_ns)
+        return is_same_tick == (marker.stat().st_ctime_ns == path.stat().st_ctime_ns)
+
+    source, directory = start_watch_with_mount(fleet, "")
+    marker, path = directory / ".done", directory / "scene"
+    with pause_process(source.process):
+        wait_until(write_and_change_mode)
+    assert list_sizes(source, directory) == []
+    wait_until(lambda: os.utime(marker) or marker.stat().st_mtime_ns > path.stat().st_ctime_ns)
+    assert list_sizes(source, directory) == [3]
+
+
+@pytest.mark.parametrize("is_saved", [False, True])
+def test_order_of_a_marker_and_a_file_outlasts_the_rename_of_their_directory(fleet, is_saved):
+    source, directory = start_watch(fleet, "marker")
+    path = directory / "pass"
+    path.mkdir()
+    wait_for_watch(source, directory)
+    with pause_process(source.process):
+        write_within_one_tick(path / "earlier", path / ".done", path / "later")
+        if not is_saved:
+            path.rename(directory / "renamed")
+    if is_saved:
+        wait_for_watch(source, directory)
+        path.rename(directory / "renamed")
+    wait_for_watch(source, directory)
+    assert {"renamed/earlier"} == {transfer["name"] for transfer in list_transfers(source)} - {"pass/earlier"}
+    wait_for_entries(source, "waiting", ["renamed/later"])
 
 
 def test_marker_whose_event_was_dropped_covers_a_file_of_its_clock_tick(fleet):
@@ -169,21 +220,68 @@ def test_rename_after_that_of_its_directory_finishes_a_file(fleet, later_name, i
     assert list_sizes(source, directory) == [3]
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="no event reports a write before the listing")
-@pytest.mark.parametrize("script", [
-    "echo row >> scene; touch scene", "mv scene scene.tmp; mv scene.tmp scene; echo row >> scene"])
-def test_append_after_the_rename_of_a_directory_voids_it(fleet, script):
-    source, directory = start_watch(fleet)
+def change_after_directory_rename(source, directory, script, is_watched=True, overflows=False):
+    """Renames a directory with the file `band/scene`, and runs `script` beside that file. Returns the sent sizes."""
     previous_path, path = directory / "pass.tmp", directory / "pass"
-    previous_path.mkdir()
-    (previous_path / "scene").write_bytes(bytes(5))
-    wait_for_watch(source, directory)
+    if is_watched:
+        (previous_path / "band").mkdir(parents=True)
+        wait_for_watch(source, directory)
     with pause_process(source.process):
+        (previous_path / "band").mkdir(parents=True, exist_ok=True)
+        (previous_path / "band/scene").write_bytes(bytes(5))
+        if overflows:
+            overflow_queue_of_writes(previous_path)
         previous_path.rename(path)
         wait_until(lambda: time.time_ns() > directory.stat().st_ctime_ns + 20_000_000)  # Beyond its clock tick.
-        subprocess.run(["sh", "-ec", script], cwd=path, check=True)
+        subprocess.run([sys.executable, "-c", f"import os\n{script}"], cwd=path / "band", check=True)
     wait_until(lambda: list_transfers(source) or "scene" in str(source.get_report()["watches"][0]["entries"]))
-    assert list_sizes(source, directory) == []
+    return list_sizes(source, directory)
+
+
+def overflow_queue_of_writes(directory):
+    with open(directory / "0.tmp", "wb", 0) as first, open(directory / "1.tmp", "wb", 0) as second:
+        for _ in range(int(Path("/proc/sys/fs/inotify/max_queued_events").read_text())):
+            first.write(b"0")
+            second.write(b"1")
+
+
+APPEND = "file = os.open('scene', os.O_RDWR | os.O_APPEND); os.write(file, b'row')"
+TOUCH = "os.utime('scene')"
+APPEND_SCRIPTS = {
+    "touch": f"{APPEND}; {TOUCH}",
+    # The timestamps are those of a `touch` if the read falls into the clock tick of the write.
+    "read": f"{APPEND}\nwhile os.pread(file, 1, 0) and (s := os.fstat(file)).st_atime_ns != s.st_mtime_ns: {APPEND}",
+    "rename": f"os.rename('scene', 'scene.tmp'); os.rename('scene.tmp', 'scene'); {APPEND}",
+}
+
+
+@pytest.mark.parametrize("change, is_watched, overflows", [
+    ("touch", True, False), ("read", True, False), ("rename", True, False),
+    pytest.param("touch", False, False, marks=unobserved_order),
+    pytest.param("touch", True, True, marks=unobserved_order)])
+def test_append_after_the_rename_of_a_directory_voids_it(fleet, change, is_watched, overflows):
+    source, directory = start_watch(fleet)
+    assert change_after_directory_rename(source, directory, APPEND_SCRIPTS[change], is_watched, overflows) == []
+
+
+@pytest.mark.parametrize("overflows", [False, True])
+def test_writes_before_the_rename_of_a_directory_do_not_void_it(fleet, overflows):
+    source, directory = start_watch(fleet)
+    assert change_after_directory_rename(source, directory, TOUCH, overflows=overflows) == [5]
+
+
+@needs_mounts
+@pytest.mark.parametrize("is_watched", [True, pytest.param(False, marks=unobserved_order)])
+def test_touch_without_birth_times_does_not_void_the_rename_of_a_directory(fleet, is_watched):
+    source, directory = start_watch_with_mount(fleet, "")
+    assert change_after_directory_rename(source, directory, TOUCH, is_watched) == [5]
+
+
+@needs_mounts
+@pytest.mark.parametrize("overflows", [False, True])
+def test_append_and_touch_without_birth_times_void_the_rename_of_a_directory(fleet, overflows):
+    source, directory = start_watch_with_mount(fleet, "")
+    assert change_after_directory_rename(source, directory, APPEND_SCRIPTS["touch"], overflows=overflows) == []
 
 
 def test_directory_with_the_name_of_a_marker_is_ignored(fleet):

@@ -158,7 +158,8 @@ def test_large_ignored_tree_leaves_inotify_watches_for_other_directories(fleet):
     wait_for_watch(source, directory)
     descriptors = Path(f"/proc/{source.process.pid}/fdinfo")
     inotify_names = [path.name for path in descriptors.with_name("fd").iterdir() if "inotify" in os.path.realpath(path)]
-    assert sum((descriptors / name).read_text().count("inotify wd:") for name in inotify_names) == 2 + 1024
+    watch_counts = [(descriptors / name).read_text().count("inotify wd:") for name in inotify_names]
+    assert sorted(filter(None, watch_counts)) == [1, 1 + 1024, 1 + 1024]
 
 
 @invisible_temporary_name

@@ -18,7 +18,12 @@ std::vector<std::string> list_marker_names(const WatchSettings& settings, const 
   return names;
 }
 
-Digest compute_order_key(const std::string& marker_name, const std::string& name, const struct stat& status) {
+/// It has no name, so that it outlasts the rename of a directory.
+Digest compute_order_key(const struct stat& marker, const struct stat& status) {
+  return compute_fingerprint(fmt::format("/inode {} precedes", marker.st_ino), status);
+}
+
+Digest compute_legacy_order_key(const std::string& marker_name, const std::string& name, const struct stat& status) {
   return compute_fingerprint(fmt::format("/{} precedes /{}", marker_name, name), status);
 }
 
@@ -43,7 +48,8 @@ MarkerCoverage Declarations::find_marker_coverage(const std::string& name, const
     const std::optional<struct stat> marker = marker_time ? read_entry_status(settings_, marker_name) : std::nullopt;
     if (!marker) return MarkerCoverage::None;
     if (marker_time == change_time &&
-        (has_fingerprint(compute_order_key(marker_name, name, status)) || is_earlier_marker(marker_name)))
+        (has_fingerprint(compute_order_key(*marker, status)) ||
+         has_fingerprint(compute_legacy_order_key(marker_name, name, status)) || is_earlier_marker(marker_name)))
       return MarkerCoverage::None;
     // A file that is also ahead of the clock has its timestamps from before the step.
     const bool has_same_clock = !is_future_marker(marker_name, *marker) || is_future_time(change_time);
@@ -61,8 +67,10 @@ MarkerCoverage Declarations::find_marker_coverage(const std::string& name, const
 void Declarations::save_marker_order(const std::string& name, const struct stat& status,
                                      const MarkerFilter& is_earlier_marker) {
   for (const std::string& marker_name : list_marker_names(settings_, name)) {
-    if (is_earlier_marker(marker_name) && find_write_time(settings_, marker_name) == to_duration(status.st_ctim))
-      add_fingerprint(compute_order_key(marker_name, name, status));
+    if (!is_earlier_marker(marker_name) || find_write_time(settings_, marker_name) != to_duration(status.st_ctim))
+      continue;
+    if (const std::optional<struct stat> marker = read_entry_status(settings_, marker_name))
+      add_fingerprint(compute_order_key(*marker, status));
   }
 }
 

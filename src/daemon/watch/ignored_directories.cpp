@@ -16,8 +16,9 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr std::uint32_t kWatchMask = IN_CREATE | IN_MOVE | IN_MOVE_SELF | IN_ONLYDIR;
-/// An eighth of the lowest default of fs.inotify.max_user_watches, so that a tree such as .git leaves enough watches
-/// for the files that are sent.
+constexpr std::uint32_t kWriteMask = kWatchMask | IN_MODIFY | IN_EXCL_UNLINK;
+/// An eighth of the lowest default of fs.inotify.max_user_watches for each instance, so that a tree such as .git leaves
+/// enough watches for the files that are sent.
 constexpr std::size_t kMaxSubdirectories = 1024;
 /// A further name is judged by its timestamps, which are then clearly later.
 constexpr std::size_t kMaxLaterNames = 1024;
@@ -30,11 +31,13 @@ std::optional<std::pair<std::uint32_t, std::uint32_t>> find_device(const std::st
   return std::pair(status.stx_dev_major, status.stx_dev_minor);
 }
 
-void update_later_names(IgnoredDirectories::LaterNames& names, const InotifyEvent& event) {
+/// Returns false if `names` is full.
+bool update_later_names(IgnoredDirectories::LaterNames& names, const InotifyEvent& event) {
   names.erase(event.name);
-  if (names.size() >= kMaxLaterNames) return;
-  if ((event.mask & IN_CREATE) != 0) names.emplace(event.name, std::nullopt);
+  if (names.size() >= kMaxLaterNames) return false;
+  if ((event.mask & (IN_CREATE | IN_MODIFY)) != 0) names.emplace(event.name, std::nullopt);
   if ((event.mask & IN_MOVED_TO) != 0) names.emplace(event.name, event);
+  return true;
 }
 
 }  // namespace
@@ -70,12 +73,22 @@ void IgnoredDirectories::remove_moved_directories() {
 
 IgnoredDirectories::LaterNames IgnoredDirectories::list_later_names(
     const std::optional<FileIdentity>& directory) const {
+  const WatchedDirectory* state = find_renamed_directory(directory);
+  return state == nullptr ? LaterNames() : state->later_names.value_or(LaterNames());
+}
+
+bool IgnoredDirectories::has_all_later_names(const std::optional<FileIdentity>& directory) const {
+  const WatchedDirectory* state = find_renamed_directory(directory);
+  return state != nullptr && state->later_names && !state->lacks_later_names;
+}
+
+const IgnoredDirectories::WatchedDirectory* IgnoredDirectories::find_renamed_directory(
+    const std::optional<FileIdentity>& directory) const {
   for (const int watch : moved_watches_) {
     const auto entry = directories_.find(watch);
-    if (entry != directories_.end() && entry->second.identity == directory)
-      return entry->second.later_names.value_or(LaterNames());
+    if (entry != directories_.end() && entry->second.identity == directory) return &entry->second;
   }
-  return {};
+  return nullptr;
 }
 
 bool IgnoredDirectories::read_changes(const FileHandler& handle_file) {
@@ -86,17 +99,17 @@ bool IgnoredDirectories::read_changes(const FileHandler& handle_file) {
   for (const InotifyEvent& event : *events) {
     if ((event.mask & IN_Q_OVERFLOW) != 0) is_complete = false;
     const auto directory = directories_.find(event.watch);
-    if (directory == directories_.end()) continue;
+    if (directory == directories_.end() || event.mask == (IN_MODIFY | IN_ISDIR)) continue;
     WatchedDirectory& state = directory->second;
     if ((event.mask & IN_MOVE_SELF) != 0) {
       for (auto& [watch, other] : directories_) {
         if (!other.prefix.starts_with(state.prefix)) continue;
         other.later_names.emplace();
-        other.is_rename_old = false;
+        other.is_rename_old = other.lacks_later_names = false;
         renamed_watches_.insert(watch);
       }
     }
-    if (state.later_names) update_later_names(*state.later_names, event);
+    if (state.later_names && !update_later_names(*state.later_names, event)) state.lacks_later_names = true;
     if ((event.mask & IN_IGNORED) != 0) {
       set_kind(state, Kind::Removed);
       directories_.erase(directory);
@@ -112,6 +125,8 @@ bool IgnoredDirectories::read_changes(const FileHandler& handle_file) {
     }
   }
   if (is_complete) return true;
+  for (auto& [watch, directory] : directories_) directory.lacks_later_names = true;
+  if (observes_writes_) return false;  // The next scan adds the missed directories.
   log_event(LogLevel::Warning, "watch_events_dropped",
             {{"directory", root_}, {"reason", "too many events in its ignored directories"}});
   for (const auto& [watch, directory] : std::unordered_map(directories_)) {
@@ -138,7 +153,7 @@ std::vector<std::string> IgnoredDirectories::add_directory(const std::string& na
   if (!directory) return {};
   // The watch precedes the listing, so that no subdirectory is missed by both.
   const std::string path = get_descriptor_path(directory->get());
-  const int watch = inotify_add_watch(descriptor_.get(), path.c_str(), kWatchMask);
+  const int watch = inotify_add_watch(descriptor_.get(), path.c_str(), observes_writes_ ? kWriteMask : kWatchMask);
   if (watch < 0) return {};
   WatchedDirectory& state = directories_[watch];
   state.prefix = name + '/';

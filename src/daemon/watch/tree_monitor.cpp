@@ -1,6 +1,7 @@
 #include "daemon/watch/tree_monitor.hpp"
 
 #include "api/file_reader.hpp"
+#include "api/read_lease.hpp"
 #include "api/trusted_path.hpp"
 #include "daemon/watch/entry_rules.hpp"
 #include "storage/naming/names.hpp"
@@ -23,13 +24,14 @@ TreeObserver::Change get_change(std::uint32_t mask) {
   return (mask & IN_MODIFY) != 0 ? Written : Touched;
 }
 
-/// A file that is ahead of the clock was written before a backward step.
-bool is_written_after(const std::string& path, Duration time) {
+/// A file that is ahead of the clock was written before a backward step. With `has_all_events`, no creation or
+/// write has followed the rename.
+bool is_written_after(const std::string& path, Duration time, bool has_all_events) {
   const std::optional<FileTimes> times = read_file_times(path);
   if (!times) return false;
-  // Unlike a write, `touch` also sets the access time. So does a creation, which only the birth time excludes.
-  if (times->access_time == times->modification_time && times->birth_time.value_or(Duration::max()) <= time)
-    return false;
+  // Unlike a write, `touch` also sets the access time. So does a creation, which events or the birth time exclude.
+  const bool is_older = times->birth_time ? *times->birth_time <= time : has_all_events;
+  if (times->access_time == times->modification_time && is_older) return false;
   return std::min(times->modification_time, times->change_time) > time &&
          times->change_time <= std::chrono::system_clock::now().time_since_epoch() + kMaxClockSkew;
 }
@@ -88,9 +90,15 @@ bool TreeMonitor::scan_directory(const std::string& name, TreeObserver& observer
     result = make_error(ErrorCode::NoSpace, "only scans find new files here; raise fs.inotify.max_user_watches");
   }
   IgnoredDirectories::LaterNames later_names;
+  bool has_all_events = false;
   if (rename != nullptr) {
     read_ignored_directories(observer);  // The new watch reports each creation that follows this read.
-    later_names = ignored_directories_.list_later_names(find_file_identity(path));
+    const std::optional<FileIdentity> identity = find_file_identity(path);
+    later_names = ignored_directories_.list_later_names(identity);
+    for (const auto& [later_name, event] : ignored_writes_.list_later_names(identity)) {
+      if (!event) later_names[later_name].reset();
+    }
+    has_all_events = result && ignored_writes_.has_all_later_names(identity) && has_local_volume(directory->get());
   }
   bool is_complete = true;
   std::error_code error;
@@ -100,14 +108,17 @@ bool TreeMonitor::scan_directory(const std::string& name, TreeObserver& observer
     std::error_code type_error;
     const bool is_directory = !entry->is_symlink(type_error) && entry->is_directory(type_error);
     const bool is_ignored = is_directory && is_ignored_(entry_name);
-    if (is_ignored) ignored_directories_.add_tree(entry_name);
+    if (is_ignored) add_ignored_directory(entry_name);
     const auto later = later_names.find(entry->path().filename());
-    if (rename != nullptr && (later != later_names.end() || is_written_after(entry->path(), rename->latest_time))) {
+    if (rename != nullptr &&
+        (later != later_names.end() || is_written_after(entry->path(), rename->latest_time, has_all_events))) {
       rename->later_names[entry_name] = later == later_names.end() ? std::nullopt : later->second;
     } else if (is_directory && !is_ignored) {
       is_complete &= scan_directory(entry_name, observer, rename);
     } else if (rename != nullptr) {
-      observer.on_renamed_entry(entry_name, rename->previous_name, /*is_ancestor_renamed=*/true);
+      const std::string previous_name =
+          rename->previous_name.empty() ? "" : rename->previous_name + entry_name.substr(rename->name.size());
+      observer.on_renamed_entry(entry_name, previous_name, /*is_ancestor_renamed=*/true);
     } else {
       observer.on_entry(entry_name, TreeObserver::Change::Found);
     }
@@ -124,7 +135,7 @@ void TreeMonitor::scan_renamed_directory(const std::string& name, const std::str
   // The root directory of FAT has no timestamps.
   const bool has_time =
       stat(fmt::format("{}/{}", root_, get_parent_name(name)).c_str(), &parent) == 0 && parent.st_ctim.tv_sec > 0;
-  DirectoryRename rename{previous_name, has_time ? to_duration(parent.st_ctim) : Duration::max()};
+  DirectoryRename rename{name, previous_name, has_time ? to_duration(parent.st_ctim) : Duration::max()};
   scan_directory(name, observer, &rename);
   if (rename.later_names.empty()) observer.on_renamed_directory(name, previous_name);
   for (const auto& [later_name, event] : rename.later_names) {
@@ -165,10 +176,16 @@ bool TreeMonitor::read_queued_events(TreeObserver& observer) {
   }
   for (const int watch : std::exchange(moved_watches_, {})) inotify_rm_watch(descriptor_.get(), watch);
   ignored_directories_.remove_moved_directories();
+  ignored_writes_.remove_moved_directories();
   const std::size_t new_source_count = std::exchange(new_source_count_, 0);
   // The next read can have the other event of each new source.
   while (rename_sources_.size() > kMaxRenameSources + new_source_count) rename_sources_.erase(rename_sources_.begin());
   return is_complete;
+}
+
+void TreeMonitor::add_ignored_directory(const std::string& name) {
+  ignored_directories_.add_tree(name);
+  ignored_writes_.add_tree(name);
 }
 
 void TreeMonitor::read_ignored_directories(TreeObserver& observer) {
@@ -178,6 +195,8 @@ void TreeMonitor::read_ignored_directories(TreeObserver& observer) {
     ++new_source_count_;
   });
   if (!is_complete) uncertain_read_count_ = 2;
+  // This read is the later one, so it includes each rename that the first has shown.
+  ignored_writes_.read_changes([](const std::string& /*name*/, const InotifyEvent& /*event*/) {});
 }
 
 void TreeMonitor::handle_event(const std::string& name, std::uint32_t mask, std::uint32_t cookie,
@@ -190,12 +209,12 @@ void TreeMonitor::handle_event(const std::string& name, std::uint32_t mask, std:
       if (prefix.starts_with(moved_prefix)) moved_watches_.insert(watch);
     }
     ignored_directories_.mark_moved_tree(name);
+    ignored_writes_.mark_moved_tree(name);
   }
   const bool is_renamed = (mask & IN_MOVED_TO) != 0;
   const std::string previous_name = is_renamed && rename_sources_.contains(cookie) ? rename_sources_[cookie] : "";
   const TreeObserver::Change change = get_change(mask);
-  if ((mask & IN_ISDIR) != 0 && !is_directory && change != TreeObserver::Change::Removed)
-    ignored_directories_.add_tree(name);
+  if ((mask & IN_ISDIR) != 0 && !is_directory && change != TreeObserver::Change::Removed) add_ignored_directory(name);
   if (is_directory && is_renamed) {
     scan_renamed_directory(name, previous_name, observer);
   } else if (is_directory && change != TreeObserver::Change::Removed) {

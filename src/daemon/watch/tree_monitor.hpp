@@ -29,9 +29,8 @@ class TreeObserver {
   virtual ~TreeObserver() = default;
   /// Reports anything but a directory. Also reports an ignored directory, and the removal of any.
   virtual void on_entry(const std::string& name, Change change) = 0;
-  /// As on_entry(), for an entry that a rename has put at `name`. `previous_name` is the former name of the entry or of
-  /// its renamed ancestor, and is empty if that was outside the tree. Within an ignored directory, only a file's name
-  /// is known.
+  /// As on_entry(), for an entry that a rename has put at `name`. `previous_name` is its former name, and is empty
+  /// if that was outside the tree. Within an ignored directory, only a file's name is known.
   virtual void on_renamed_entry(const std::string& name, const std::string& previous_name,
                                 bool is_ancestor_renamed) = 0;
   /// Reports the creation of a file within an ignored directory.
@@ -64,6 +63,7 @@ class TreeMonitor {
 
  private:
   struct DirectoryRename {
+    std::string name;
     std::string previous_name;
     Duration latest_time;                        ///< At which the rename can have happened.
     IgnoredDirectories::LaterNames later_names;  ///< Of the entries that were created or written after it.
@@ -73,6 +73,7 @@ class TreeMonitor {
   /// With `rename`, reports the entries as renamed, or adds them to its later_names.
   bool scan_directory(const std::string& name, TreeObserver& observer, DirectoryRename* rename = nullptr);
   void scan_renamed_directory(const std::string& name, const std::string& previous_name, TreeObserver& observer);
+  void add_ignored_directory(const std::string& name);
   void read_ignored_directories(TreeObserver& observer);
   bool read_queued_events(TreeObserver& observer);
   void handle_event(const std::string& name, std::uint32_t mask, std::uint32_t cookie, TreeObserver& observer);
@@ -87,7 +88,9 @@ class TreeMonitor {
   std::size_t new_source_count_ = 0;                     // Of those from ignored directories, in this read.
   /// Removed at the end of a read, unless a scan has found them again. Their later events then have the new names.
   std::set<int> moved_watches_;
-  IgnoredDirectories ignored_directories_{root_};
+  IgnoredDirectories ignored_directories_{root_, /*observes_writes=*/false};
+  /// Orders writes and the rename of their directory. Its events wake nobody, and after an overflow timestamps decide.
+  IgnoredDirectories ignored_writes_{root_, /*observes_writes=*/true};
   int uncertain_read_count_ = 0;  // In this many reads, a rename without a source can come from an ignored directory.
 };
 

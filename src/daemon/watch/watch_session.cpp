@@ -190,8 +190,7 @@ class WatchSession final : private TreeObserver {
     if (entry == pending_.end()) return;
     PendingEntry& state = entry->second;
     const TimePoint now = TimePoint::clock::now();
-    if (change == Change::Created || change == Change::Written ||
-        (change != Change::Found && find_marker_target(settings_, name)))
+    if (change == Change::Created || change == Change::Written || renews_marker(name, change))
       state.event_number = ++event_count_;
     // A write costs no system call here. The next close or check finds the new fingerprint.
     if (change == Change::Written) return record_write(state, now);
@@ -206,6 +205,13 @@ class WatchSession final : private TreeObserver {
     if (change == Change::Closed) apply_new_marker(name, find_write_time(settings_, name));
   }
 
+  /// Unlike `touch`, a `chmod` leaves the modification time behind the change time.
+  [[nodiscard]] bool renews_marker(const std::string& name, Change change) const {
+    if (change == Change::Found || !find_marker_target(settings_, name)) return false;
+    const std::optional<FileTimes> times = change == Change::Touched ? read_file_times(settings_, name) : std::nullopt;
+    return !times || times->modification_time == times->change_time;
+  }
+
   void on_renamed_entry(const std::string& name, const std::string& previous_name, bool is_ancestor_renamed) override {
     // The renames of GuardedFile say nothing about the producer.
     if (find_path_before_removal(name)) return;
@@ -214,14 +220,14 @@ class WatchSession final : private TreeObserver {
     status_.erase_entry(get_parent_name(name));
     const auto entry = add_entry(name);
     if (entry == pending_.end()) return;
-    const auto previous = pending_.find(previous_name);
+    const auto previous = is_ancestor_renamed ? pending_.end() : pending_.find(previous_name);
     entry->second = {
         .check_time = entry->second.check_time,
         .settle_time = get_settle_time(),
         .unclosed_write_time = previous == pending_.end() ? std::nullopt : previous->second.unclosed_write_time,
         .is_renamed = is_ancestor_renamed || settings_.completion != CompletionMode::Observed ||
                       !temporary_files_.record_rename(name, previous_name),
-        .event_number = is_ancestor_renamed ? 0 : ++event_count_};
+        .event_number = is_ancestor_renamed ? get_event_number(previous_name) : ++event_count_};
     const TimePoint now = TimePoint::clock::now();
     if (previous != pending_.end() && previous->second.check_time && !read_entry_status(settings_, previous_name))
       schedule_check(previous, now);
@@ -230,8 +236,10 @@ class WatchSession final : private TreeObserver {
     // The move of an existing marker is no new declaration.
     const bool creates_marker =
         !is_ancestor_renamed && !previous_name.empty() && !find_marker_target(settings_, previous_name);
-    if (status && S_ISREG(status->st_mode))
-      apply_new_marker(name, creates_marker ? to_duration(status->st_ctim) : find_write_time(settings_, name));
+    if (!status || !S_ISREG(status->st_mode)) return;
+    std::optional<Duration> time = creates_marker ? to_duration(status->st_ctim) : find_write_time(settings_, name);
+    if (time && is_ancestor_renamed) *time -= 1ns;  // find_marker_coverage() orders the files of its clock tick.
+    apply_new_marker(name, time);
   }
 
   void on_ignored_file(const std::string& name) override { temporary_files_.record_ignored_file(name); }
