@@ -4,7 +4,8 @@
 
 **Cause.** `VolumeSpace::run_with_reserve()` truncates the whole reserve before it repeats a write, and any program can allocate that space. By reading, the spool's status writes depend on the same reserve; that was not tested.
 
-**Fix.** None was built. Releasing the 512 KiB in its steps of 64 KiB would only postpone the wait, because the other program can take each step. A fix must write into blocks that stay allocated, which changes how the key's copy, the command journal and the spool's index are written. The old key is not revoked while the rotation waits. Stop the other program and free some space.
+**Failed attempt.** A prototype released the reserve in steps that double from 4 KiB, without a sync, and repeated the write after each. The test still
+failed at its first rotation, in 2 of 2 runs, as without the change. The other program can take each step. A fix must write into blocks that stay allocated, which changes how the key's copy, the command journal and the spool's index are written. The old key is not revoked while the rotation waits. Stop the other program and free some space.
 
 **Cost.** None.
 

@@ -5,7 +5,10 @@
 **Cause.** The spool, the watches, the command history and the policy each read their state only when they are constructed, so the node constructs all of
 itself again. Its sessions and API connections end with it, although a fault should affect only its component.
 
-**Open.** No fix was built. Each of those components would need a reload while other threads use it, and one that kept stale state could write it over the
+**Failed attempt.** A prototype left out the restart, so that only the spool's own recovery ran. The node then never accepted a file again: this bug's test
+and four others of `test_spool.py` timed out.
+
+**Open.** Each of those components would need a reload while other threads use it, and one that kept stale state could write it over the
 returned volume. That risks a loss to avoid a delay. Neighbors connect again, clients retry, and no accepted file is lost.
 
 **Cost.** One reconnection for each return of the volume.
