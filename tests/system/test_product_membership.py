@@ -63,7 +63,7 @@ def send_named_member(node, file_id, name, contents, *options, exit_code=0):
     node.send_files("--file-id", file_id, "--name", name, *metadata, *options, "-", input=contents, exit_code=exit_code)
 
 
-def test_replacement_needs_the_name_of_its_member(fleet):
+def test_replacement_needs_the_name_of_its_undelivered_member(fleet):
     source = fleet.add_node("source", "satellite")
     source.start()
     send_named_member(source, "first", "blue", "contents")
@@ -73,6 +73,25 @@ def test_replacement_needs_the_name_of_its_member(fleet):
     send_named_member(source, "third", "blue-2", "contents", "--replaces", "second", exit_code=2)
     send_named_member(source, "third", "blue", "contents", "--replaces", "second")
     source.send_files("--replaces", "first", "--name", "other", "-", input="no member")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a cancelled transfer keeps no metadata")
+def test_replacement_of_a_renamed_cancelled_replacement_completes_no_product(fleet):
+    source = fleet.add_chain()
+    fleet.start_nodes()
+    send_named_member(source, "first", "blue", "contents", "--wait")
+    source.stop()
+    source.settings["transmit_start"] = 4e9
+    source.start()
+    send_named_member(source, "second", "blue-2", "contents", "--replaces", "first")
+    source.run_client("cancel", f"{TENANT}/second")
+    source.stop()
+    del source.settings["transmit_start"]
+    source.start()
+    send_named_member(source, "third", "blue-2", "contents", "--wait", "--replaces", "second")
+    (fleet.directory / "inbox").mkdir()
+    assert "completed" not in run_crossflow("releases", "deliver", "--store", fleet.store_directory, "--tenant", TENANT,
+                                            "--to", fleet.directory / "inbox").stdout
 
 
 def test_resend_accepts_the_copy_that_an_earlier_version_has_made(fleet):

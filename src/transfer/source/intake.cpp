@@ -23,8 +23,10 @@ Result<> check_replacement_name(Spool& spool, const SpoolRecord& record, const F
   if (record.product.id.empty() || !metadata.contains(kReplacedIdKey)) return {};
   ASSIGN_OR_RETURN(const auto member, spool.find_record({record.key.tenant, metadata.at(kReplacedIdKey)}));
   if (!member || member->product.id != record.product.id || member->name == record.name) return {};
-  return make_error(ErrorCode::InvalidArgument, "name is '{}'; expected '{}', the name of the member that it replaces",
-                    record.name, member->name);
+  if (member->status.state == SpoolState::Acknowledged) return {};
+  return make_error(ErrorCode::InvalidArgument,
+                    "name is '{}'; expected '{}', the name of the undelivered member that it replaces", record.name,
+                    member->name);
 }
 
 /// Covers the connection, and the buffers of the copier and the verification, with a margin for the allocator.
