@@ -1,10 +1,16 @@
-# Bug 1363: a new ground node creates a store in an empty mount point
+# Bug 1363: a new ground node created a store in an empty mount point
 
 **Found.** By the tester of the clients' records, a model. A ground node without its state directory started while the second of two stores was unmounted.
 It created a store there, and `releases list` exited with 0 after 6 of 10 releases.
 
-**Cause.** Without state, the node cannot tell the empty mount point from a new store, and does not consult the first store.
+**Cause.** Without state, the node could not tell the empty mount point from a new store, and did not consult the first store.
 
-**Still open.** No fix was built, so there is no cost. One is left to try: create no store beside one that already has releases.
+**Fix.** A node that knows no used store creates none while another of its locations has a history. Its first link tells it which stores the fleet has, so
+a new fleet whose second store appears late needs no operator.
 
-**Test.** `test_listing_refuses_a_second_store_that_a_replaced_ground_node_has_created` is expected to fail.
+**Cost.** Before a creation, one list in each other store, and a wait if that list hangs.
+
+**Still open.** A node that can read no used store, as with a single location, still creates one. Before its first link, it has the same state as the first
+node of a new fleet.
+
+**Tests.** `tests/system/test_unmounted_second_store.py`. Its `test_listing_refuses_the_only_store_that_a_replaced_ground_node_has_created` is expected to fail.

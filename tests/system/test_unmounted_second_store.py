@@ -1,28 +1,73 @@
-"""A new ground node starts while the second store is unmounted."""
+"""A ground node without its state starts while a store is unmounted, or a new fleet gets its second store late."""
 
 import shutil
 import subprocess
+from pathlib import Path
 
 import pytest
 from local_fleet import BINARY, LocalFleet, wait_until
-from test_store_identity import send_file
+from test_store_identity import list_released_ids, send_file, wait_for_fault, wait_for_receipt
+
+FILE_IDS = [f"scene-{index}" for index in range(10)]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a node without state initializes the empty mount point")
-def test_listing_refuses_a_second_store_that_a_replaced_ground_node_has_created(fleet: LocalFleet) -> None:
+def add_second_store(fleet: LocalFleet) -> Path:
     fleet.add_chain()
-    ground, second_store = fleet.nodes["ground"], fleet.directory / "second"
-    second_store.mkdir()
-    ground.settings["store"]["locations"].append(second_store)
+    fleet.nodes["ground"].settings["store"]["locations"].append(fleet.directory / "second")
+    return fleet.directory / "second"
+
+
+def replace_ground_node_without_a_volume(fleet: LocalFleet, store_directory: Path) -> None:
+    """Releases FILE_IDS, and moves store_directory to "volume". Leaves the ground node running without a link."""
     fleet.start_nodes()
-    for index in range(10):
-        send_file(fleet, f"scene-{index}", "--wait")
-    ground.stop()
-    second_store.rename(fleet.directory / "volume")
-    second_store.mkdir()
+    for file_id in FILE_IDS:
+        send_file(fleet, file_id, "--wait")
+    for name in "ground", "station":
+        fleet.nodes[name].stop()
+    store_directory.rename(fleet.directory / "volume")
+    store_directory.mkdir()
     shutil.rmtree(fleet.directory / "ground")
-    ground.start()
-    wait_until(ground.get_faults, timeout_s=15)
-    command = [BINARY, "releases", "list", "--json", "--store", fleet.store_directory, "--store", second_store]
+    fleet.nodes["ground"].start()
+
+
+def assert_listing_fails_or_is_complete(*store_directories: Path) -> None:
+    command = [BINARY, "releases", "list", "--json", *(f"--store={directory}" for directory in store_directories)]
     result = subprocess.run(command, capture_output=True, text=True, timeout=15)
-    assert result.returncode != 0 or len(result.stdout.splitlines()) == 10, result.stderr
+    assert result.returncode != 0 or len(result.stdout.splitlines()) == len(FILE_IDS), result.stderr
+
+
+def test_replaced_ground_node_creates_no_store_beside_one_that_is_in_use(fleet: LocalFleet) -> None:
+    second_store = add_second_store(fleet)
+    second_store.mkdir()
+    replace_ground_node_without_a_volume(fleet, second_store)
+    ground = fleet.nodes["ground"]
+    wait_until(lambda: ground.get_faults() or list(second_store.iterdir()))
+    assert list(second_store.iterdir()) == []
+    fleet.nodes["station"].start()
+    wait_for_fault(ground, "that the fleet delivers into")
+    assert_listing_fails_or_is_complete(fleet.store_directory, second_store)
+    (fleet.directory / "volume").rename(second_store)
+    wait_until(lambda: not ground.get_faults())
+    send_file(fleet, "later", "--wait")
+
+
+def test_second_store_of_a_new_fleet_is_created_after_the_first_has_releases(fleet: LocalFleet) -> None:
+    second_store = add_second_store(fleet)
+    fleet.start_nodes()
+    for file_id in FILE_IDS:
+        send_file(fleet, file_id)
+    wait_until(lambda: list_released_ids(fleet.store_directory))
+    second_store.mkdir()
+    for file_id in FILE_IDS:
+        wait_for_receipt(fleet, file_id)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the first node of a new fleet has the same state")
+def test_listing_refuses_the_only_store_that_a_replaced_ground_node_has_created(fleet: LocalFleet) -> None:
+    fleet.add_chain()
+    replace_ground_node_without_a_volume(fleet, fleet.store_directory)
+    ground = fleet.nodes["ground"]
+    wait_until(lambda: ground.get_faults() or (fleet.store_directory / ".crossflow/identity/current").exists())
+    fleet.nodes["station"].start()
+    wait_for_fault(ground, "that the fleet delivers into")
+    assert_listing_fails_or_is_complete(fleet.store_directory)

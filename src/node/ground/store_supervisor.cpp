@@ -27,14 +27,13 @@ void submit_monitored_call(StoreMonitor& monitor, std::size_t store_index, TimeP
 
 }  // namespace
 
-StoreSupervisor::StoreSupervisor(GroundStores stores, NodeId node, StoreCheckpointReplica& checkpoints, TimePoint now,
-                                 WallTime wall_time, const Credentials* credentials)
+StoreSupervisor::StoreSupervisor(const GroundStores& stores, NodeId node, StoreCheckpointReplica& checkpoints,
+                                 TimePoint now, WallTime wall_time, const Credentials* credentials)
     : node_(node), checkpoints_(checkpoints), poll_time_(now) {
   std::vector<std::unique_ptr<DeliveryStore>> owned_stores;
-  for (StoreLocation& location : stores.locations) {
-    auto store =
-        std::make_unique<GuardedStore>(std::move(location), StorePosition{stores_.size(), stores.locations.size()},
-                                       stores.settings, node, credentials);
+  for (const StoreLocation& location : stores.locations) {
+    auto store = std::make_unique<GuardedStore>(location, StorePosition{stores_.size(), stores.locations.size()},
+                                                stores.settings, node, credentials, stores.locations);
     stores_.push_back({store.get(), now});
     owned_stores.push_back(std::move(store));
   }

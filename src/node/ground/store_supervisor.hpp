@@ -29,7 +29,7 @@ class StoreSupervisor {
   using AdoptionCallback = std::function<void(Result<std::vector<std::string>>)>;
 
   /// The referenced objects must outlive the supervisor.
-  StoreSupervisor(GroundStores stores, NodeId node, StoreCheckpointReplica& checkpoints, TimePoint now,
+  StoreSupervisor(const GroundStores& stores, NodeId node, StoreCheckpointReplica& checkpoints, TimePoint now,
                   WallTime wall_time = {}, const Credentials* credentials = nullptr);
 
   /// Must precede the first poll. `monitor` runs every call, and gets the results of the checks.

@@ -94,8 +94,9 @@ StoreLocation make_directory_location(FileSystem& file_system, const std::string
 }
 
 GuardedStore::GuardedStore(StoreLocation location, StorePosition position, const DeliveryStoreSettings& settings,
-                           NodeId node, const Credentials* credentials)
+                           NodeId node, const Credentials* credentials, std::vector<StoreLocation> all_locations)
     : location_(std::move(location)),
+      all_locations_(std::move(all_locations)),
       position_(position),
       settings_(settings),
       node_(node),
@@ -157,6 +158,7 @@ auto GuardedStore::open_session(const KnownStores& known, WallTime now) -> Resul
     if (!is_trusted)
       return make_error(ErrorCode::Conflict, "no ground node of this fleet has signed it, and no neighbor knows it");
   }
+  if (!contents.has_format) RETURN_IF_ERROR(check_other_locations(known));
   if (!contents.has_format && location_.authorize_creation)
     RETURN_IF_ERROR(location_.authorize_creation(/*is_adoption=*/false));
 
@@ -178,6 +180,24 @@ auto GuardedStore::open_session(const KnownStores& known, WallTime now) -> Resul
   if (!directories.empty())
     chain.start_time_ms = std::max(chain.start_time_ms, directories.back().chain.start_time_ms + 1);
   return std::make_shared<StoreSession>(std::move(backend), settings, identity, chain);
+}
+
+Result<> GuardedStore::check_other_locations(const KnownStores& known) const {
+  if (std::ranges::any_of(known, [](const auto& store) { return is_used(store.first, store.second); })) return {};
+  for (std::size_t index = 0; index < all_locations_.size(); ++index) {
+    if (index == position_.index) continue;
+    const StoreLocation& other = all_locations_[index];
+    const auto directories = other.open_backend({.is_read_only = true}).and_then([](const auto& backend) {
+      return list_history_directories(*backend);
+    });
+    // One failed store must not prevent the creation of the others in a new fleet.
+    if (directories && !directories->empty()) {
+      return make_error(ErrorCode::Conflict,
+                        "it holds no delivery store, but {} is in use, and no neighbor has reported the fleet's stores",
+                        other.name);
+    }
+  }
+  return {};
 }
 
 auto GuardedStore::refresh_session() -> Result<SessionPointer> {

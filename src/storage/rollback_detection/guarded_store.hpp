@@ -35,9 +35,9 @@ struct StoreCondition {
 class GuardedStore final : public DeliveryStore {
  public:
   /// Performs no I/O. Without `credentials`, which must outlive the store, it neither writes nor checks an owner
-  /// record.
+  /// record. `all_locations` are the entries of store.locations, if there are several.
   GuardedStore(StoreLocation location, StorePosition position, const DeliveryStoreSettings& settings, NodeId node,
-               const Credentials* credentials = nullptr);
+               const Credentials* credentials = nullptr, std::vector<StoreLocation> all_locations = {});
 
   // These do not block.
 
@@ -97,6 +97,9 @@ class GuardedStore final : public DeliveryStore {
   // These require open_mutex_.
   Result<SessionPointer> refresh_session();
   Result<SessionPointer> open_session(const KnownStores& known, WallTime now);
+  /// Fails with Conflict if another location has a history although `known` has no used store. The node has then lost
+  /// its state, and cannot tell whether this location is new or an empty mount point.
+  [[nodiscard]] Result<> check_other_locations(const KnownStores& known) const;
   /// Fails with Conflict if a copy of a remote store has appeared since this process refused the location, unless an
   /// operator has adopted it. A bucket cannot be renamed into place, so its restore may still be running.
   Result<> check_restore_end(StoreSession& session);
@@ -104,6 +107,7 @@ class GuardedStore final : public DeliveryStore {
   DeliveryStoreSettings draw_settings();
 
   const StoreLocation location_;
+  const std::vector<StoreLocation> all_locations_;
   const StorePosition position_;
   const DeliveryStoreSettings settings_;
   const NodeId node_;
