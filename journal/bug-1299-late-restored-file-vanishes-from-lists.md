@@ -8,7 +8,7 @@ omitted it. On S3 that happened even after its receipt, and the fault `publicati
 **Cause.** The marker of bug 1296 was permanent. Without an operator's answer or a renewed proof, only the presence of the content overrode it.
 
 **Fix.** The marker of a published file is removed before the file's removal, and on S3 also when a ground node finds the object. No receipt depends on the
-marker. A receipt also ends the file's fault. Bug 1300 is the remainder.
+marker. A receipt also ends the file's fault. Bug 1300 was the remainder.
 
 **Cost.** One lookup for each removal, and in a restored bucket for each query that finds its object. Counted, not timed.
 

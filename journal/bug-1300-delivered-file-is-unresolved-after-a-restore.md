@@ -1,15 +1,16 @@
-# After a restore, a delivered file is unresolved at its satellite's next query (open)
+# After a restore, a delivered file was unresolved at its satellite's next query
 
 **Found by.** The developer who fixed bug 1299, a model.
 
-**Symptom.** A restored file is delivered and removed before a ground node has confirmed it. Its satellite's next query raises the fault `publication`, and
-lists and `usage` omit the file until `store resolve --as published`. The satellite keeps its copy.
+**Symptom.** A restored file was delivered and removed before a ground node had confirmed it. Its satellite's next query raised the fault `publication`, and
+lists and `usage` omitted the file until `store resolve --as published`.
 
-**Cause.** Ground nodes do not read the records of a delivery, so the absent file looks like one that the backup lacked.
+**Cause.** The removal destroyed the only evidence that this copy of the store had the file.
 
-**Fix.** None, and no code was tried. The removal could record the answer `published`, but a delivery would then authorize receipts, from delivery records that
-may themselves be restored. A mistake there loses data, and there was no time to test it.
+**Fix.** In a copy of the store, the removal first applies a ground node's rule: a present and intact file gets a proof that names this copy. It trusts no
+delivery record, and the proof does not count after another restore.
 
-**Cost.** None.
+**Cost.** For each removal, a read of `origin`, or two GETs on S3. In a copy of a directory, the removal of a restored file reads that file once. In a copy of a
+bucket, each removal adds a HEAD and a permanent record.
 
-**Test.** `test_late_restored_file_stays_published_after_a_later_query`, expected to fail.
+**Tests.** `tests/system/test_late_restored_file.py`.

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/json_text.hpp"
+#include "crypto/secure_random.hpp"
 #include "releases/line_sorter.hpp"
 #include "releases/store_audit.hpp"
 #include "storage/release_protocol/backend_store.hpp"
@@ -38,15 +39,16 @@ Result<std::unique_ptr<DeliveryStore>> open_selected_store(const ReleaseOptions&
   if (options.stores.empty()) {
     return make_error(ErrorCode::InvalidArgument, "name the delivery store with --store or CROSSFLOW_STORE");
   }
-  const DeliveryStoreSettings settings{.is_read_only = true};
+  const DeliveryStoreSettings settings{.seed = draw_secure_seed(), .is_read_only = true};
   if (!options.tolerates_failed_stores) return open_delivery_store(options.stores, settings);
-  ASSIGN_OR_RETURN(auto backends, open_read_only_backends(options.stores));
   std::vector<std::unique_ptr<DeliveryStore>> stores;
-  for (std::unique_ptr<StoreBackend>& backend : backends) {
+  for (const std::string& location : options.stores) {
+    ASSIGN_OR_RETURN(auto backend, open_store_backend(location, settings));
     // A ReleaseFeed repeats this check before it reads a store.
     const bool is_skipped = probe_store && !stores.empty() && !probe_store(stores.size());
     const Result<> format =
-        is_skipped ? Result<>() : open_store_format(*backend, {stores.size(), backends.size()}, /*is_read_only=*/true);
+        is_skipped ? Result<>()
+                   : open_store_format(*backend, {stores.size(), options.stores.size()}, /*is_read_only=*/true);
     if (stores.empty() || (!format && format.error().code == ErrorCode::InvalidArgument)) RETURN_IF_ERROR(format);
     stores.push_back(make_backend_store(std::move(backend), settings));
   }

@@ -15,7 +15,7 @@ __all__ = ["minio"]
 
 def deliver_and_remove(fleet: LocalFleet) -> None:
     output_directory = fleet.directory / "output"
-    output_directory.mkdir()
+    output_directory.mkdir(exist_ok=True)
     for _ in range(2):
         run_reader(fleet, "releases", "deliver", "--tenant", TENANT, "--to", output_directory, "--remove-after", "0s")
 
@@ -38,19 +38,44 @@ def deliver_late_restored_file(fleet: LocalFleet) -> None:
     assert not release_directory.exists()
 
 
+def assert_acknowledged_without_an_operator(fleet: LocalFleet) -> None:
+    fleet.start_nodes()
+    source, ground, path = fleet.nodes["source"], fleet.nodes["ground"], f"/v1/transfers/{TENANT}/scene"
+    wait_until(lambda: "publication" in ground.get_faults()
+               or source.send_request("GET", path).json["state"] == "acknowledged")
+    assert "publication" not in ground.get_faults()
+
+
 def test_late_restored_file_stays_published_after_its_delivery(fleet: LocalFleet) -> None:
     deliver_late_restored_file(fleet)
     assert_published(fleet, "present", "scene")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A delivery's removal is no proof of publication")
 def test_late_restored_file_stays_published_after_a_later_query(fleet: LocalFleet) -> None:
     deliver_late_restored_file(fleet)
-    fleet.start_nodes()
-    source, path = fleet.nodes["source"], f"/v1/transfers/{TENANT}/scene"
-    wait_until(lambda: "publication" in fleet.nodes["ground"].get_faults()
-               or source.send_request("GET", path).json["state"] == "acknowledged")
+    assert_acknowledged_without_an_operator(fleet)
     assert_published(fleet, "present", "scene")
+
+
+@pytest.mark.parametrize("is_intact", [False, True])
+def test_removal_from_a_restored_store_proves_only_an_intact_file(fleet: LocalFleet, is_intact: bool) -> None:
+    fleet.add_chain()
+    fleet.start_nodes()
+    send_file(fleet, "scene", "--wait")
+    fleet.nodes["ground"].stop()
+    (fleet.directory / "output").mkdir()
+    run_reader(fleet, "releases", "deliver", "--tenant", TENANT, "--to", fleet.directory / "output")
+    shutil.copytree(fleet.store_directory.rename(fleet.directory / "original"), fleet.store_directory)
+    release_directory = fleet.store_directory / TENANT / "scene"
+    if not is_intact:
+        (release_directory / "scene").write_text("SCENE")
+    deliver_and_remove(fleet)
+    assert not release_directory.exists()
+    if is_intact:
+        send_file(fleet, "scene")
+        return assert_acknowledged_without_an_operator(fleet)
+    fleet.start_nodes()
+    assert_unresolved(fleet, "scene")
 
 
 @pytest.mark.parametrize("has_receipt", [False, True])
@@ -79,3 +104,19 @@ def test_late_restored_object_stays_published_after_its_removal(fleet: LocalFlee
     assert_published(fleet, "present", "scene")
     if has_receipt:
         wait_until(lambda: "publication" not in ground.get_faults())
+    else:
+        assert_acknowledged_without_an_operator(fleet)
+
+
+def test_removal_of_an_absent_object_from_a_restored_bucket_proves_nothing(fleet: LocalFleet,
+                                                                           minio: MinioServer) -> None:
+    fleet.start_nodes()
+    send_file(fleet, "scene", "--wait")
+    fleet.nodes["ground"].stop()
+    (fleet.directory / "output").mkdir()
+    run_reader(fleet, "releases", "deliver", "--tenant", TENANT, "--to", fleet.directory / "output")
+    remove_keys(minio, "objects")
+    rewrite_keys(minio)
+    deliver_and_remove(fleet)
+    fleet.start_nodes()
+    assert_unresolved(fleet, "scene")

@@ -1,25 +1,23 @@
-"""A restore brings an object back after `store resolve --as lost`, and the satellite then gets a receipt."""
+"""A restore brings an object back after or during `store resolve --as lost`."""
 
-import json
+import subprocess
+import threading
+from http.server import ThreadingHTTPServer
 
 import pytest
-from local_fleet import TENANT, LocalFleet, wait_until
+from local_fleet import BINARY, TENANT, LocalFleet, wait_until
 from minio_server import MinioServer
 from test_bucket_restore import copy_object, list_keys, minio, remove_keys, resolve_file, rewrite_keys
 from test_store_identity import send_file
 from test_store_restore import assert_unresolved
-from test_unresolved_releases import run_reader
+from test_tenant_delivery import ProxyHandler
+from test_unresolved_releases import assert_published, run_reader
 
 __all__ = ["minio"]
 
 
-@pytest.mark.parametrize("has_early_delivery", [False, pytest.param(True, marks=pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the delivery's cursor has passed the abandoned release"))])
-def test_acknowledged_object_is_delivered_although_it_was_resolved_as_lost(fleet: LocalFleet, minio: MinioServer,
-                                                                           has_early_delivery: bool) -> None:
-    source, output_directory = fleet.nodes["source"], fleet.directory / "output"
-    output_directory.mkdir()
-    command = "releases", "deliver", "--tenant", TENANT, "--to", output_directory
+def restore_without_object(fleet: LocalFleet, minio: MinioServer) -> str:
+    """Releases "scene", moves its object to the key "backup", and returns its own key. Stops the ground node."""
     fleet.start_nodes()
     send_file(fleet, "scene", "--wait")
     fleet.nodes["ground"].stop()
@@ -27,6 +25,16 @@ def test_acknowledged_object_is_delivered_although_it_was_resolved_as_lost(fleet
     copy_object(minio, key, "backup")
     remove_keys(minio, "objects")
     rewrite_keys(minio)
+    return key
+
+
+@pytest.mark.parametrize("has_early_delivery", [False, True])
+def test_resolution_as_lost_is_final_although_the_object_returns(fleet: LocalFleet, minio: MinioServer,
+                                                                 has_early_delivery: bool) -> None:
+    source, output_directory = fleet.nodes["source"], fleet.directory / "output"
+    output_directory.mkdir()
+    command = "releases", "deliver", "--tenant", TENANT, "--to", output_directory
+    key = restore_without_object(fleet, minio)
     fleet.start_nodes()
     send_file(fleet, "present", "--wait")
     assert_unresolved(fleet, "scene")
@@ -41,6 +49,32 @@ def test_acknowledged_object_is_delivered_although_it_was_resolved_as_lost(fleet
         return str(source.send_request("GET", f"/v1/transfers/{TENANT}/scene").json["state"])
 
     wait_until(lambda: get_state() in ("acknowledged", "cancelled", "conflict", "failed"))
+    assert get_state() == "conflict"
     run_reader(fleet, *command)
-    backlog_count = json.loads(run_reader(fleet, "releases", "backlog", "--json").stdout)["file_count"]
-    assert get_state() != "acknowledged" or (output_directory / "scene").exists() or backlog_count == 1
+    assert not (output_directory / "scene").exists()
+    assert_published(fleet, "present")
+
+
+def test_object_that_returns_before_its_marker_is_not_resolved_as_lost(fleet: LocalFleet, minio: MinioServer) -> None:
+    """Until the marker exists, another ground node can sign a receipt for the object."""
+    ground = fleet.nodes["ground"]
+    key = restore_without_object(fleet, minio)
+
+    def restore_object(request: ProxyHandler) -> None:
+        if request.command == "PUT" and "/unresolved/" in request.path:
+            copy_object(minio, "backup", key)
+
+    with ThreadingHTTPServer(("127.0.0.1", 0), ProxyHandler) as proxy:
+        proxy.minio, proxy.select_error = minio, restore_object
+        threading.Thread(target=proxy.serve_forever, args=[0.01]).start()
+        try:
+            ground.environment["AWS_ENDPOINT_URL_S3"] = f"http://127.0.0.1:{proxy.server_port}"
+            ground.start()
+            send_file(fleet, "present", "--wait")
+            command = [BINARY, "store", "resolve", "--socket", ground.socket_path, "--as", "lost", f"{TENANT}/scene"]
+            result = subprocess.run(command, capture_output=True, text=True, timeout=60)
+            assert "has no unresolved publication" in result.stderr
+            assert_published(fleet, "present", "scene")
+        finally:
+            ground.stop()
+            proxy.shutdown()

@@ -183,7 +183,11 @@ class BackendStore final : public DeliveryStore {
   Result<> discard_upload(const DeliveryKey& upload_key) override {
     uploads_.remove_registration(upload_key);
     ASSIGN_OR_RETURN(const auto registration, staging_.find_registration(upload_key));
-    return registration ? staging_.abandon_registration(*registration) : Result<>();
+    if (!registration) return {};
+    if (staging_.abandon_registration(*registration)) return {};
+    // A full store can record the decision only after the upload's space is free.
+    RETURN_IF_ERROR(staging_.retire_attempt(registration->upload.attempt));
+    return staging_.abandon_registration(*registration);
   }
 
   Result<std::size_t> collect_staging(WallTime now) override {
@@ -201,10 +205,14 @@ class BackendStore final : public DeliveryStore {
   }
 
   Result<> resolve_publication(const FileKey& key, std::optional<bool> was_published) override {
-    ASSIGN_OR_RETURN(const auto entry, ledger_.finalize_entry(key));
+    ASSIGN_OR_RETURN(auto entry, ledger_.finalize_entry(key));
+    if (entry && entry->publication.state == PublicationState::Unknown && was_published == false) {
+      RETURN_IF_ERROR(mark_unresolved(*backend_, entry->publication.attempt));
+      // The content may have returned, and got a receipt, before the marker existed.
+      ASSIGN_OR_RETURN(entry, ledger_.finalize_entry(key));
+    }
     const bool is_unknown = entry && entry->publication.state == PublicationState::Unknown;
     if (is_unknown && !was_published.has_value()) return {};
-    if (is_unknown && !*was_published) RETURN_IF_ERROR(mark_unresolved(*backend_, entry->publication.attempt));
     if (is_unknown) RETURN_IF_ERROR(backend_->resolve_publication(entry->publication.attempt, *was_published));
     if (is_unknown) RETURN_IF_ERROR(ledger_.finalize_entry(key));
     const std::lock_guard lock(mutex_);

@@ -8,6 +8,11 @@ namespace {
 
 /// Bounds the resolution of Last-Modified plus the time from a commit until prove_early_records().
 constexpr Duration kEarlyRecordPeriod = 60s;
+constexpr const char* kOriginTimeKey = "origin-time";
+
+bool is_original_store(const S3Response& origin, const S3Response& original_time) {
+  return origin.body.empty() && original_time.body == std::to_string(origin.modification_time_s);
+}
 
 std::string get_copy_proof_key(const Attempt& attempt) {
   return fmt::format("{}/{}/.{}.{}.copy", kLedgerArea, attempt.file.tenant, attempt.file.file_id, attempt.id);
@@ -29,18 +34,13 @@ Result<std::optional<BucketOrigin::Copy>> BucketOrigin::find_copy() {
     ASSIGN_OR_RETURN(const auto names, backend_.list_entries(std::string(kHistoryArea)));
     return has_chain_before_format(names, format.modification_time_s * 1000) ? kCopyText : id;
   };
-  ASSIGN_OR_RETURN(const S3Response original_time, fetch_or_create_record("origin-time", make_time_text));
-  if (origin.body.empty() && original_time.body == id) return std::nullopt;
+  ASSIGN_OR_RETURN(const S3Response original_time, fetch_or_create_record(kOriginTimeKey, make_time_text));
+  if (is_original_store(origin, original_time)) return std::nullopt;
   ASSIGN_OR_RETURN(const S3Response first_use, fetch_or_create_record("copies/" + id, make_empty_text));
   const std::lock_guard lock(mutex_);
   if (!last_copy_ || last_copy_->id != id) last_copy_time_ = TimePoint::clock::now();
   last_copy_ = Copy{id, first_use.modification_time_s};
   return last_copy_;
-}
-
-bool BucketOrigin::has_found_copy() {
-  const std::lock_guard lock(mutex_);
-  return last_copy_.has_value();
 }
 
 Result<bool> BucketOrigin::is_original_record(const CommittedAttempt& attempt) {
@@ -64,6 +64,15 @@ void BucketOrigin::prove_early_records(std::span<const CommittedAttempt> attempt
   }
   lock.unlock();
   if (!proofs.empty()) backend_.create_records(proofs);
+}
+
+Result<> BucketOrigin::renew_proof(const Attempt& attempt, const std::string& object_key) {
+  ASSIGN_OR_RETURN(const S3Response origin, fetch_record(kOriginKey));
+  ASSIGN_OR_RETURN(const S3Response original_time, fetch_record(kOriginTimeKey));
+  if (is_original_store(origin, original_time)) return {};
+  const std::string id = std::to_string(origin.modification_time_s);
+  RETURN_IF_ERROR(client_.send_request({.method = "HEAD", .key = object_key}));
+  return backend_.replace_record(get_copy_proof_key(attempt), id);
 }
 
 Result<S3Response> BucketOrigin::fetch_record(const std::string& key) {

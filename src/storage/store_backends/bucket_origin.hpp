@@ -26,13 +26,14 @@ class BucketOrigin {
 
   /// Returns nullopt for the original store.
   Result<std::optional<Copy>> find_copy();
-  /// Returns whether find_copy() has ever found a copy. It sends no request.
-  bool has_found_copy();
   /// Returns whether the ledger record of `attempt` was committed in this copy of the store.
   Result<bool> is_original_record(const CommittedAttempt& attempt);
   /// Call it for `attempts` that this process has just committed. Without its proof, a record only needs an operator's
   /// answer, so errors are ignored.
   void prove_early_records(std::span<const CommittedAttempt> attempts);
+  /// In a copy of the store, records that the object `object_key` of `attempt` is present there. Creates no record in a
+  /// store that lacks its origin, as during a restore.
+  Result<> renew_proof(const Attempt& attempt, const std::string& object_key);
 
  private:
   Result<S3Response> fetch_record(const std::string& key);

@@ -303,6 +303,8 @@ class DirectoryBackend final : public StoreBackend {
     // Without this check, a removed staging area would look like a release that is already gone.
     invalidate_missing_directories(check_writable_directory(file_system_, get_parent_path(get_staging_path(removed))));
     RETURN_IF_ERROR(create_parent_directories(removed.get_key(kStagingArea)));
+    // Without the proof, a later query only needs an operator's answer, so a full store can still drain.
+    std::ignore = publisher_.renew_proof(attempt);
     const Result<> result = file_system_.rename_directory(tenant_path + "/" + attempt.file.file_id,
                                                           get_staging_path(removed), /*leaves_tombstone=*/false);
     // NotFound can follow a call that failed after its rename, so the remaining steps run in both cases.

@@ -5,6 +5,7 @@
 
 #include "storage/file_system/group_sync.hpp"
 #include "storage/file_system/path_attributes.hpp"
+#include "storage/release_protocol/ledger.hpp"
 #include "storage/release_protocol/unresolved_markers.hpp"
 #include "storage/store_backends/segment_records.hpp"
 
@@ -286,6 +287,17 @@ Result<Publication> DirectoryPublisher::check_proof(const CommittedAttempt& atte
   publication.has_staging_entry = backend_.has_entry(attempt.get_key(kStagingArea)) == true ||
                                   !area_.list_workspaces(attempt).value_or(std::vector<std::string>()).empty();
   return publication;
+}
+
+Result<> DirectoryPublisher::renew_proof(const Attempt& first_attempt) {
+  ASSIGN_OR_RETURN(const bool has_origin, backend_.has_entry(kOriginKey));
+  ASSIGN_OR_RETURN(const std::string copy_id, has_origin ? origin_.read_copy_id() : std::string());
+  if (copy_id.empty()) return {};
+  ASSIGN_OR_RETURN(const auto record, Ledger(backend_).read_record(first_attempt.file));
+  if (!record || !record->release || record->attempt_id != first_attempt.id) return {};
+  ASSIGN_OR_RETURN(const Publication publication, read_markers(first_attempt));
+  if (publication.state != PublicationState::Pending && publication.state != PublicationState::Complete) return {};
+  return check_proof({publication.attempt, &*record->release}).map([](const Publication&) {});
 }
 
 Result<Publication> DirectoryPublisher::read_markers(const Attempt& first_attempt) {

@@ -32,6 +32,9 @@ class DirectoryPublisher {
     origin_.update_modification_time();
     return origin_.read_copy_id();
   }
+  /// In a copy of the store, proves the publication of a release that is present and intact, as a source's query would.
+  /// Creates no record in a store that lacks its origin, as during a restore.
+  Result<> renew_proof(const Attempt& first_attempt);
   /// Removes what the attempt has outside the staging area, except for its permanent records.
   Result<> discard_attempt(const Attempt& attempt);
 

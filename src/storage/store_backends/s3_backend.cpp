@@ -228,10 +228,11 @@ class S3Backend final : public StoreBackend {
   Result<bool> is_published(const Attempt& attempt) override {
     ASSIGN_OR_RETURN(const auto marker, read_unresolved_marker(*this, attempt));
     if (!marker) return true;
+    ASSIGN_OR_RETURN(const auto resolution, read_record(get_resolution_key(attempt)));
+    if (resolution) return resolution == kPublishedResolution;
     const Result<> object = send_command({.method = "HEAD", .key = get_object_key(attempt)});
     RETURN_IF_ERROR(ignore_error(ErrorCode::NotFound, object));
-    ASSIGN_OR_RETURN(const auto resolution, read_record(get_resolution_key(attempt)));
-    return object || resolution == kPublishedResolution;
+    return object.has_value();
   }
 
   Result<> discard_attempt(const Attempt& attempt) override {
@@ -282,7 +283,11 @@ class S3Backend final : public StoreBackend {
     return open_s3_object(client_, key, response.content_length);
   }
 
-  Result<> remove_release(const Attempt& attempt) override { return remove_record(attempt.get_key(kObjectArea)); }
+  Result<> remove_release(const Attempt& attempt) override {
+    // Without the proof, a later query only needs an operator's answer, so a full store can still drain.
+    std::ignore = origin_.renew_proof(attempt, get_object_key(attempt));
+    return remove_record(attempt.get_key(kObjectArea));
+  }
 
   [[nodiscard]] std::string get_location() const override { return client_.get_settings().get_url(); }
 
@@ -298,17 +303,19 @@ class S3Backend final : public StoreBackend {
             /*has_checksums=*/!store_format_1::has_started_attempt(upload.attempt.id)};
   }
 
-  /// An absent object was removed by its tenant, unless its record is from a backup, which may never have had it.
+  /// An absent object was removed by its tenant, unless its record is from a backup, which may never have had it. A
+  /// resolution as lost is final even if the object returns, because readers have skipped the release.
   Result<PublicationState> infer_state(const CommittedAttempt& attempt) {
     const Result<> object = send_command({.method = "HEAD", .key = get_object_key(attempt)});
-    // Only a copy of the store has markers. After an error, the removal of the release repeats this call.
-    if (object && origin_.has_found_copy()) std::ignore = remove_obsolete_unresolved_marker(*this, attempt);
-    if (object) return PublicationState::Complete;
     RETURN_IF_ERROR(ignore_error(ErrorCode::NotFound, object));
+    ASSIGN_OR_RETURN(const auto marker, object ? read_unresolved_marker(*this, attempt) : std::nullopt);
+    if (object && !marker) return PublicationState::Complete;
     ASSIGN_OR_RETURN(const auto resolution, read_record(get_resolution_key(attempt)));
     // Readers take the object's key from the ledger record, so no other attempt can replace it. The source keeps its
     // copy after a cancellation that it has not asked for.
     if (resolution == kLostResolution) return PublicationState::Cancelled;
+    // With the marker, a concurrent resolution as lost would hide the acknowledged object from readers.
+    if (object) return remove_record(get_unresolved_key(attempt.file)).map([] { return PublicationState::Complete; });
     ASSIGN_OR_RETURN(const bool is_proved,
                      resolution == kPublishedResolution ? true : origin_.is_original_record(attempt));
     return is_proved ? PublicationState::Complete : PublicationState::Unknown;

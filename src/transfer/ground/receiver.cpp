@@ -194,7 +194,8 @@ class Receiver::Implementation final : public StoreListener {
       ASSIGN_OR_RETURN(const Digest manifest_hash, to_digest(as_byte_view(query.file().manifest_hash())));
       if (scheduler_.is_store_failed(key)) {
         outbox_.add_deferral(source, query.query_id(), store_.get_store_index(key));
-        if (!query.file().is_cancellation()) return {};  // A cancellation can free a full store.
+        // A cancellation or an abort can free a full store.
+        if (!query.file().is_cancellation() && !query.file().is_aborted()) return {};
       }
       StoreQuery store_query{source,
                              query.query_id(),

@@ -171,7 +171,7 @@ Result<> StatusExchange::dispatch_reply(ByteView payload, TimePoint now) {
   request_credit_bytes_ = std::max(request_credit_bytes_, kRequestBytesPerReplyByte * payload.size());
   receipt_backlog_end_time_ = now + std::min<Duration>(reply.receipt_backlog_seconds() * 1s, kQueryLifetime);
   update_ground_condition(reply, now);
-  // A failed store ignores aborts, so two more follow its last report.
+  // A failed store may not have applied the aborts, so two more follow its last report.
   if (reply.is_store_down() || reply.deferred_query_ids_size() > 0) {
     for (auto& [time, upload] : aborts_) upload.sent_count = std::min(upload.sent_count, std::size(kAbortDelays) - 2);
   }
