@@ -8,4 +8,4 @@
 
 **Cost.** None.
 
-**Test.** `test_reload_during_a_trial_outlasts_the_rollback[True]` and `test_contacts_of_a_reload_outlast_a_rollback_that_closes_a_port`.
+**Test.** `test_reload_during_a_trial_outlasts_the_rollback[True]`, `test_contacts_outlast_a_rollback_that_shifts_their_port` and `test_contacts_of_a_reload_outlast_a_rollback_that_closes_a_port`.

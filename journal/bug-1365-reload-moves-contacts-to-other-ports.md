@@ -4,6 +4,8 @@
 
 **Cause.** `apply_configuration()` compares only the numbers of ports.
 
-**Still open.** No fix was built, so there is no cost. One is left to try: match the ports as a rollback does.
+**Fix.** A reload matches the ports as a rollback does, so each running port takes the contacts of the port with its addresses.
 
-**Test.** `test_reload_with_swapped_ports_keeps_their_contacts` is expected to fail.
+**Cost.** The contacts of a port with a new `peer` apply only after the restart that the reload asks for.
+
+**Test.** `test_reload_with_swapped_ports_keeps_their_contacts`.

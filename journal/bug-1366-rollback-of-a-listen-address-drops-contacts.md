@@ -4,6 +4,8 @@
 
 **Cause.** The rollback matches ports by both of their addresses.
 
-**Still open.** No fix was built, so there is no cost. One is left to try: match by `peer` if no port has both addresses.
+**Fix.** The ports that remain after that match are matched by `peer`. `listen` alone identifies nothing, because ports can share it.
 
-**Test.** `test_contacts_outlast_the_rollback_of_a_listen_address` is expected to fail.
+**Cost.** None.
+
+**Test.** `test_contacts_outlast_the_rollback_of_a_listen_address`.

@@ -8,7 +8,6 @@ from fleet_operator import Operator
 from local_fleet import LocalFleet, find_free_port, link_nodes, wait_until
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a port with another address counts as another port")
 def test_contacts_outlast_the_rollback_of_a_listen_address(fleet: LocalFleet) -> None:
     """Port 0 is the only port, and leads to the station. The trial also applies a new `listen` address."""
     source = fleet.add_chain()
@@ -25,7 +24,29 @@ def test_contacts_outlast_the_rollback_of_a_listen_address(fleet: LocalFleet) ->
     wait_until(lambda: "station is receive-only" in source.get_faults().get("port 0", ""), 12)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a reload compares only the number of ports")
+@pytest.mark.parametrize("edit", ["insert", "remove"])
+def test_contacts_outlast_a_rollback_that_shifts_their_port(fleet: LocalFleet, edit: str) -> None:
+    """The trial inserts or removes port 0, so the station's port has another index after the rollback."""
+    source = fleet.add_chain()
+    ports = source.settings["ports"]
+    unused_port = {"rate_mbps": 10, "peer": f"127.0.1.1:{find_free_port()}"}
+    source.settings["ports"] = ports if edit == "insert" else [unused_port, *ports]
+    fleet.start_nodes()
+    operator = Operator(fleet)
+    operator.wait_for_nodes("source")
+    source.settings["ports"] = [unused_port, *ports] if edit == "insert" else ports
+    source.write_configuration()
+    operator.queue_command("set", "source", "mtu=1200", "--rollback-after", "10")
+    wait_until(lambda: len(source.read_log_events("node_started")) == 2, 20)
+    trial_port = len(source.settings["ports"]) - 1
+    source.settings["contacts"] = [
+        {"port": trial_port, "peer_name": "station", "start": 0, "end": 4e9, "receive_rate_mbps": 0}]
+    assert source.reload().status == 200
+    wait_until(lambda: len(source.read_log_events("node_started")) == 3, 35)
+    wait_until(lambda: "station is receive-only" in source.get_faults().get(f"port {1 - trial_port}", ""), 20)
+    assert f"port {trial_port}" not in source.get_faults()
+
+
 def test_reload_with_swapped_ports_keeps_their_contacts(fleet: LocalFleet) -> None:
     """In every version of the file, only the port of `rented` has a receive-only contact. There is no trial."""
     source = fleet.add_chain()

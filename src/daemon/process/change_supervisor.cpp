@@ -28,28 +28,44 @@ Result<> check_same_node(const NodeIdentity& current, const NodeIdentity& next) 
                     next.name, to_string(current.role), current.name);
 }
 
-/// Returns the contacts of `source` with the port indexes of `target`. A port that `source` lacks keeps its contacts.
-std::vector<PlannedContact> transfer_contacts(const NodeConfiguration& source, const NodeConfiguration& target) {
-  std::vector<PlannedContact> contacts;
-  for (std::size_t port = 0; port < target.node.ports.size(); ++port) {
-    std::optional<std::size_t> source_port;
-    for (std::size_t index = 0; index < source.node.ports.size(); ++index) {
-      const bool is_same_port = index >= source.port_endpoints.size() || port >= target.port_endpoints.size()
-                                    ? index == port
-                                    : source.port_endpoints[index].listen == target.port_endpoints[port].listen &&
-                                          source.port_endpoints[index].peer == target.port_endpoints[port].peer;
-      if (is_same_port && (!source_port || index == port)) source_port = index;
+/// Returns the index in `source` of each port of `target`, or nullopt if `source` lacks that port. Ports match by both
+/// addresses, and the remaining ones by `peer`. Among equal candidates, the same index has priority.
+std::vector<std::optional<std::size_t>> match_ports(const NodeConfiguration& source, const NodeConfiguration& target) {
+  std::vector<std::optional<std::size_t>> source_ports(target.node.ports.size());
+  std::vector<bool> is_matched(source.node.ports.size());
+  const auto match_pair = [&](std::size_t port, std::size_t index, bool compares_listen) {
+    if (source_ports[port] || index >= is_matched.size() || is_matched[index]) return;
+    // The ports of another network driver have no addresses.
+    is_matched[index] =
+        index >= source.port_endpoints.size() || port >= target.port_endpoints.size()
+            ? index == port
+            : source.port_endpoints[index].peer == target.port_endpoints[port].peer &&
+                  (!compares_listen || source.port_endpoints[index].listen == target.port_endpoints[port].listen);
+    if (is_matched[index]) source_ports[port] = index;
+  };
+  for (const bool compares_listen : {true, false}) {
+    for (std::size_t port = 0; port < source_ports.size(); ++port) match_pair(port, port, compares_listen);
+    for (std::size_t port = 0; port < source_ports.size(); ++port) {
+      for (std::size_t index = 0; index < is_matched.size(); ++index) match_pair(port, index, compares_listen);
     }
-    for (PlannedContact contact : (source_port ? source : target).node.contacts) {
-      if (contact.port != source_port.value_or(port)) continue;
+  }
+  return source_ports;
+}
+
+}  // namespace
+
+std::vector<PlannedContact> transfer_contacts(const NodeConfiguration& source, const NodeConfiguration& target) {
+  const std::vector<std::optional<std::size_t>> source_ports = match_ports(source, target);
+  std::vector<PlannedContact> contacts;
+  for (std::size_t port = 0; port < source_ports.size(); ++port) {
+    for (PlannedContact contact : (source_ports[port] ? source : target).node.contacts) {
+      if (contact.port != source_ports[port].value_or(port)) continue;
       contact.port = static_cast<decltype(contact.port)>(port);
       contacts.push_back(std::move(contact));
     }
   }
   return contacts;
 }
-
-}  // namespace
 
 void ChangeSupervisor::prepare_start(const std::string& state_directory, TimePoint now) {
   overrides_path_ = state_directory + kOverridesFileName;

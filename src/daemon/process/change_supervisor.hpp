@@ -8,6 +8,9 @@
 
 namespace crossflow {
 
+/// Returns the contacts of `source` with the port indexes of `target`. A port that `source` lacks keeps its contacts.
+std::vector<PlannedContact> transfer_contacts(const NodeConfiguration& source, const NodeConfiguration& target);
+
 /// A change is only in memory until a message has gone from the restarted node to the ground and back. A timeout, a
 /// crash or a power loss therefore restores a state that is known to be reachable. Thread-safe.
 class ChangeSupervisor {

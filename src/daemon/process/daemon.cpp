@@ -254,10 +254,11 @@ class Daemon {
                         changed.path.string());
     }
     RETURN_IF_ERROR(change_supervisor_.reload_pending_change());
+    const std::vector<PlannedContact> contacts = transfer_contacts(changed, configuration_);
     RETURN_IF_ERROR(tasks_.await_result<void>([&](TimePoint now) {
-      configuration_.node.contacts = changed.node.contacts;
+      configuration_.node.contacts = contacts;
       configuration_.node.transmit_start = changed.node.transmit_start;
-      node_->set_configured_contacts(changed.node.contacts, now);
+      node_->set_configured_contacts(contacts, now);
       role_->apply_configuration(changed);
       components_.network_driver.apply_settings();
       return Result<>();
