@@ -6,8 +6,12 @@
 
 **Fix.** A disk error of a chunk or an activation is the fault `plan`, until a retry succeeds.
 
-**Open.** A node forwards only stored chunks, and a plan can be far larger than the reserve of the commands, so it was not given that.
+The node keeps up to 256 received chunks in memory, forwards them, and writes them before it activates the plan. A publication gets no such buffer, because a refused plan must not spread.
 
-**Cost.** None.
+**What remains.** That attempt stops at 4 MiB of new chunks, about 380,000 links. A plan can have 1 GiB, which a satellite's memory cannot hold. Dropping forwarded chunks would make the node
+fetch the plan again for each neighbor, over the narrow uplinks.
 
-**Test.** `test_plan_that_cannot_be_stored_is_a_fault`. `test_plan_passes_a_relay_whose_volume_is_full` is expected to fail.
+**Cost.** Up to 4 MiB of memory while the volume is full.
+
+**Test.** `test_plan_that_cannot_be_stored_is_a_fault`, `test_plan_passes_a_relay_whose_volume_is_full`, `FullRelayForwardsAPlanAndStoresItLater` and `PlanThatAFullNodeRefusesToPublishDoesNotSpread`.
+`FullRelayForwardsAPlanThatExceedsItsBuffer` is expected to fail.

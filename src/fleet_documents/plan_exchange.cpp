@@ -83,7 +83,9 @@ void PlanExchange::handle_chunk(ByteView document) {
   if (unstored_chunk_count_ >= 2 * kRequestsPerNeighbor * neighbors_.size()) return;
   ++unstored_chunk_count_;
   submit_store_work(
-      [this, bytes = to_bytes(document)] { return ignore_error(ErrorCode::Conflict, store_.add_chunk(bytes)); },
+      [this, bytes = to_bytes(document)] {
+        return ignore_error(ErrorCode::Conflict, store_.add_chunk(bytes, /*may_buffer=*/true));
+      },
       [this](const Result<>& result, TimePoint) {
         --unstored_chunk_count_;
         disk_error_ = find_disk_error(result);

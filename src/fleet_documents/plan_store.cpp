@@ -14,6 +14,7 @@ constexpr const char* kChunkFileName = "/plan-chunks.1";
 constexpr const char* kContactsFileName = "/contacts.1";  // A SHA-256, then the StoredContacts that it covers.
 constexpr std::size_t kLengthBytes = 4;
 constexpr std::uint64_t kSlotBytes = kLengthBytes + kMaxPlanChunkBytes;
+constexpr std::size_t kMaxBufferedChunkCount = 256;  // 4 MiB.
 
 bool is_contact_before(const PlannedContact& left, const PlannedContact& right) {
   return std::tie(left.start, left.port, left.end, left.peer_name, left.send_rate, left.receive_rate) <
@@ -73,7 +74,25 @@ bool PlanStore::is_current(const Chunk& chunk) const {
   return chunk.lineage.back() == get_chunk_owner(lineage_, chunk.index);
 }
 
+Result<> PlanStore::write_slot(std::uint32_t index, ByteView document) {
+  RETURN_IF_ERROR(open_chunk_file());
+  Bytes slot(kSlotBytes);
+  boost::endian::store_little_u32(slot.data(), static_cast<std::uint32_t>(document.size()));
+  std::ranges::copy(document, slot.begin() + kLengthBytes);
+  RETURN_IF_ERROR(chunk_file_->write_bytes(index * kSlotBytes, slot));
+  buffered_chunks_.erase(index);
+  return {};
+}
+
+Result<> PlanStore::write_buffered_chunks() {
+  while (!buffered_chunks_.empty())
+    RETURN_IF_ERROR(write_slot(buffered_chunks_.begin()->first, buffered_chunks_.begin()->second));
+  return {};
+}
+
 Result<PlanStore::Chunk> PlanStore::read_slot(std::uint32_t index) {
+  if (const auto entry = buffered_chunks_.find(index); entry != buffered_chunks_.end())
+    return verify_plan_chunk(credentials_, entry->second);
   Bytes slot(kSlotBytes);
   RETURN_IF_ERROR(chunk_file_->read_bytes(index * kSlotBytes, slot));
   const std::size_t length = std::min<std::size_t>(boost::endian::load_little_u32(slot.data()), kMaxPlanChunkBytes);
@@ -89,6 +108,9 @@ void PlanStore::switch_to_newer_plan(const Chunk& chunk) {
   for (std::size_t index = 0; index < plan.chunk_count; ++index) {
     if (get_chunk_owner(lineage_, index) != get_chunk_owner(chunk.lineage, index)) inventory_.chunks.reset(index);
   }
+  std::erase_if(buffered_chunks_, [&](const auto& entry) {
+    return entry.first >= plan.chunk_count || !inventory_.chunks.test(entry.first);
+  });
   lineage_ = chunk.lineage;
   signer_id_ = chunk.signer_id;
 }
@@ -105,26 +127,28 @@ Result<> PlanStore::scan_chunks() {
   return {};
 }
 
-Result<> PlanStore::add_chunk(ByteView document) {
+Result<> PlanStore::add_chunk(ByteView document, bool may_buffer) {
   ASSIGN_OR_RETURN(const Chunk chunk, verify_plan_chunk(credentials_, to_bytes(document)));
   const PlanId& plan = chunk.lineage.back();
   if (plan <= inventory_.plan && !is_current(chunk)) {
     return make_error(ErrorCode::Conflict, "plan {} was replaced by plan {} during its publication", plan.version,
                       inventory_.plan.version);
   }
-  RETURN_IF_ERROR(open_chunk_file());
-  if (plan > inventory_.plan) RETURN_IF_ERROR(chunk_file_->set_size(plan.chunk_count * kSlotBytes));
+  Result<> prepared = open_chunk_file();
+  if (prepared && plan > inventory_.plan) prepared = chunk_file_->set_size(plan.chunk_count * kSlotBytes);
+  RETURN_IF_ERROR(may_buffer ? ignore_error(ErrorCode::NoSpace, prepared) : prepared);
   switch_to_newer_plan(chunk);
-  Bytes slot(kSlotBytes);
-  boost::endian::store_little_u32(slot.data(), static_cast<std::uint32_t>(document.size()));
-  std::ranges::copy(document, slot.begin() + kLengthBytes);
-  RETURN_IF_ERROR(chunk_file_->write_bytes(chunk.index * kSlotBytes, slot));
-  inventory_.chunks.set(chunk.index);
-  return {};
+  Result<> written = write_slot(chunk.index, document);
+  const bool is_buffered = !written && written.error().code == ErrorCode::NoSpace && may_buffer &&
+                           buffered_chunks_.size() < kMaxBufferedChunkCount;
+  if (is_buffered) buffered_chunks_[chunk.index] = chunk.document;
+  if (written || is_buffered) inventory_.chunks.set(chunk.index);
+  return written;
 }
 
 Result<> PlanStore::sync_chunks() {
   RETURN_IF_ERROR(open_chunk_file());
+  RETURN_IF_ERROR(write_buffered_chunks());
   RETURN_IF_ERROR(chunk_file_->sync_data());
   return file_system_.sync_directory(directory_);
 }
@@ -148,12 +172,14 @@ Result<Bytes> PlanStore::read_chunk(const PlanId& plan, std::uint32_t index) {
 void PlanStore::discard_revoked_plan() {
   if (!credentials_.is_revoked(signer_id_)) return;
   inventory_ = {};
+  buffered_chunks_.clear();
   lineage_.clear();
 }
 
 Result<ActivePlan> PlanStore::activate_plan() {
   if (!inventory_.is_complete())
     return make_error(ErrorCode::NotFound, "plan {} is incomplete", inventory_.plan.version);
+  RETURN_IF_ERROR(write_buffered_chunks());
   ContactExtractor extractor(credentials_.get_identity().name);
   std::vector<PlannedContact> added;
   std::vector<PlannedContact> removed;

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <boost/dynamic_bitset.hpp>
+#include <map>
 
 #include "crypto/credentials.hpp"
 #include "fleet_documents/plan_amendment.hpp"
@@ -40,8 +41,9 @@ class PlanStore {
   /// Rebuilds the inventory from the valid slots.
   Result<> scan_chunks();
   /// A chunk of a newer plan discards the stored chunks that it does not inherit. A chunk of an older plan that is not
-  /// inherited fails with Conflict.
-  Result<> add_chunk(ByteView document);
+  /// inherited fails with Conflict. If `may_buffer`, a chunk that fails with NoSpace still joins the inventory, from
+  /// a bounded buffer, so that the node can forward it.
+  Result<> add_chunk(ByteView document, bool may_buffer = false);
   Result<> sync_chunks();
   /// Fails with NotFound if the chunk is not in the inventory. Any other failure removes it from the inventory.
   Result<Bytes> read_chunk(const PlanId& plan, std::uint32_t index);
@@ -59,6 +61,8 @@ class PlanStore {
 
   Result<> open_chunk_file();
   [[nodiscard]] bool is_current(const Chunk& chunk) const;
+  Result<> write_slot(std::uint32_t index, ByteView document);
+  Result<> write_buffered_chunks();
   Result<Chunk> read_slot(std::uint32_t index);
   Result<Chunk> read_listed_chunk(std::uint32_t index);
   void switch_to_newer_plan(const Chunk& chunk);
@@ -69,6 +73,7 @@ class PlanStore {
   std::size_t port_count_;
   std::unique_ptr<File> chunk_file_;
   PlanInventory inventory_;
+  std::map<std::uint32_t, Bytes> buffered_chunks_;  // By index. They replace the contents of their slots.
   PlanLineage lineage_;
   NodeId signer_id_ = 0;
 };

@@ -358,6 +358,45 @@ TEST(FleetPlanTest, TransferRecoversFromPowerLossBitFlipsAndDiskErrors) {
   }
 }
 
+TEST(FleetPlanTest, FullRelayForwardsAPlanAndStoresItLater) {
+  TestFleet fleet = make_chain(3);
+  fleet.nodes[1].disk.set_faults({.is_full = true});
+  for (const std::uint64_t version : {2, 3}) {
+    const SignedPlan plan = *sign_plan(*kOperator, make_plan(10'000 * version), version);
+    ASSERT_TRUE(fleet.publish_plan(0, plan.chunks));
+    fleet.run_for(5s);
+    EXPECT_FALSE(has_active_plan(plan)(fleet.nodes[1]));
+    EXPECT_TRUE(has_active_plan(plan)(fleet.nodes[2]));
+  }
+  fleet.nodes[1].disk.set_faults({});
+  fleet.run_for(11s);
+  fleet.restart_node(1);
+  fleet.run_for(1s);
+  EXPECT_EQ(fleet.nodes[1].contacts, get_expected_contacts(make_plan(30'000), 1));
+  EXPECT_EQ(fleet.nodes[1].agent->get_status().plan.stored_chunk_count,
+            sign_plan(*kOperator, make_plan(30'000), 3)->chunks.size());
+}
+
+TEST(FleetPlanTest, PlanThatAFullNodeRefusesToPublishDoesNotSpread) {
+  TestFleet fleet = make_chain(2);
+  fleet.nodes[0].disk.set_faults({.is_full = true});
+  const SignedPlan plan = *sign_plan(*kOperator, make_plan(1), 1);
+  EXPECT_FALSE(fleet.publish_plan(0, plan.chunks));
+  fleet.run_for(5s);
+  EXPECT_FALSE(has_active_plan(plan)(fleet.nodes[1]));
+}
+
+/// Expected to fail. README.md describes this known issue.
+TEST(FleetPlanTest, FullRelayForwardsAPlanThatExceedsItsBuffer) {
+  TestFleet fleet = make_chain(3);
+  fleet.nodes[1].disk.set_faults({.is_full = true});
+  const SignedPlan plan = *sign_plan(*kOperator, make_plan(500'000), 2);
+  ASSERT_GT(plan.chunks.size(), 256);
+  ASSERT_TRUE(fleet.publish_plan(0, plan.chunks));
+  fleet.run_for(60s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_active_plan(plan)(fleet.nodes[2])), "has_active_plan");
+}
+
 TEST(FleetPlanTest, InvalidPlansAreRefused) {
   FleetPlan plan = make_plan(1);
   TestFleet fleet(1);
