@@ -306,8 +306,7 @@ def test_refused_plan_is_not_shown_as_arriving(fleet):
     assert "complete, but not in use" in show_state(fleet, "source", "plan", "show")
 
 
-@pytest.mark.parametrize("restarts_station", [False, pytest.param(True, marks=pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a station learns the role of a port only from a session"))])
+@pytest.mark.parametrize("restarts_station", [False, True])
 def test_receive_only_row_does_not_disconnect_a_backhaul(fleet, restarts_station):
     path = fleet.directory / "links.csv"
     path.write_text(LINKS_HEADER.replace("\n", ",reverse_rate_mbps\n") + "0,3600,source,0,station,1,100,0\n")
@@ -345,7 +344,6 @@ def test_plan_that_cannot_be_stored_is_a_fault(fleet, full_plan_volume):
 
 
 @needs_mounts
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a node forwards only the chunks that it has stored")
 def test_plan_passes_a_relay_whose_volume_is_full(fleet, full_plan_volume):
     publish_row_with_terminal(fleet, 0)
     wait_until(lambda: get_state(fleet, "source")["contact_count"] == 3000, 12)
