@@ -120,8 +120,10 @@ std::string format_fleet_transfers(const Json& response) {
   if (response.at("match_count") != response.at("transfers").size())
     text += fmt::format("{} transfers match; raise --limit to list all.\n", get_cell(response, "match_count"));
   if (response.at("unlisted_count") != 0) {
-    text += fmt::format("Telemetry has no room for {} more open transfers; 'crossflow status FILE_ID' finds each.\n",
-                        get_cell(response, "unlisted_count"));
+    text += fmt::format(
+        "Telemetry has no room for {} open transfers of all tenants and states, so up to that many more "
+        "match; 'crossflow status FILE_ID' finds each.\n",
+        get_cell(response, "unlisted_count"));
   }
   return text;
 }
