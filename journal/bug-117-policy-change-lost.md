@@ -23,3 +23,6 @@ setting and the second forbids it, so only a person with a valid key can decide.
 which the thief does not control, could date its entry, and the revocation could keep what was logged earlier. That was not built, because it is neither small nor safe. Satellites would have to accept a revoked
 key's setting on a ground node's word, although a ground node's key may not set policy. A slow ground clock would admit the thief's settings, and older nodes would never agree on the policy.
 The reading also confirmed [bug 1263](bug-1263-older-ground-node-ends-the-policy-fault.md).
+
+**Third reading.** A dated entry closes nothing, because a node's clock may be wrong by any amount. Let the cut-off node's clock be slow by the thief's delay in the second history: it then writes the same date in both.
+It exchanges no message in between, so no logical clock differs either. The two states are again equal byte for byte.

@@ -8,11 +8,15 @@ so the ground node confirmed a command. The restore then wrote an old entry over
 **Fix.** It first fills those numbers with empty entries. Skipping them would hide the new entry from a node that reads on from the shorter end.
 Logging the command again afterwards was rejected, because the restore may also have overwritten its withdrawal.
 
-**Cost.** Up to 128 small writes after the log has become shorter. That covers a backup whose last snapshot is back.
+If the log has lost more than 128 entries, the node waits for their restore, as it does for a lost command. Filling without a bound would delay all commands for as long as the lost log was.
+
+**Cost.** Up to 128 small writes after the log has become shorter. After the loss of more entries, ordered commands are refused for an hour, or until the ground nodes restart.
 
 **What remains.** A node that starts during the restore sees the same store as one whose log really ends there, and must accept commands in that case.
-It fails the overwritten command, or no longer knows it if it has stopped again. A log that is still absent, and had no command with an effect, can also return with a snapshot beyond those 128 numbers, which hides the new command.
-Filling without a bound would delay all commands for as long as the lost log was.
-The documented restore, into an empty directory, has no such interval.
+It fails the overwritten command, or no longer knows it if it has stopped again. The documented restore, into an empty directory, has no such interval.
 
-**Test.** `RestoreInPlaceOverwritesNoNewCommand`. `RestoreInPlaceOverwritesNoCommandOfANodeThatStartsMeanwhile` and `RestoreInPlaceOfALongLogHidesNoNewCommand` are expected to fail.
+**Failed attempt.** We let each starting node fill 128 numbers first. That saved the new command in the test, but not with a backup of 200 commands. It also lost an older confirmed command that the restore had
+brought back, because the new entry was a snapshot without it. And the delay failed four existing tests.
+
+**Test.** `RestoreInPlaceOverwritesNoNewCommand`, `RestoreInPlaceOfALongLogHidesNoNewCommand` and `LongLogThatDoesNotReturnBlocksCommandsForOneHour`.
+`RestoreInPlaceOverwritesNoCommandOfANodeThatStartsMeanwhile` is expected to fail.

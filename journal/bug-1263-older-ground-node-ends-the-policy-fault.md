@@ -6,8 +6,11 @@
 
 **Fix.** An upgraded node compares each entry with the last one that it read. It keeps the voided settings whose field no operator has changed in between, and logs them again.
 
-**Cost.** One more entry for each such change.
+It keeps that entry in `policy-log.1` of its state directory, so the comparison also works after a restart.
 
-**What remains.** If no upgraded node runs, the older one removes the only record. A separate record would still lack the settings that were voided in that time.
+**Cost.** One more entry for each such change, and one local write on each ground node for each entry.
 
-**Test.** `test_voided_setting_outlasts_a_change_through_an_earlier_release`, whose case without a running node is expected to fail.
+**What remains, and why.** If no upgraded node has a copy of the entry, the older one removes the only record. The store and all nodes then have the same bytes as if the setting had never been made, apart
+from the entry's number, which names no setting. That history must raise no fault.
+
+**Test.** `test_voided_setting_outlasts_a_change_through_an_earlier_release`, whose case with a new state directory is expected to fail.

@@ -9,4 +9,4 @@ A first fix listed the command log's satellites. It missed stations, ground node
 
 **Cost.** One record a minute for each ground node, and one for a new node, at most each second. The record omits links and transfers. A ground node with a new name starts without reports.
 
-**Test.** `test_replaced_ground_node_reports_a_silent_node_as_stale` and `test_page_of_a_replaced_ground_node_names_a_silent_satellite`.
+**Test.** `test_replaced_ground_node_reports_a_silent_node_as_stale` and `test_page_of_a_replaced_ground_node_names_a_silent_satellite`. The latter fails if the node ignores the record that it has read.

@@ -188,6 +188,13 @@ bool may_be_in_product(const commands::Outcome& resend_outcome, std::string_view
   return text.find(kProductSeparator) == std::string::npos || text.ends_with(describe_copy_product(product_id));
 }
 
+bool may_be_in_any_product(const commands::Outcome& resend_outcome) {
+  // A product ID can itself end like the suffix for no product.
+  const std::string& text = resend_outcome.text();
+  return !text.ends_with(describe_copy_product("")) ||
+         text.find(fmt::format("{}product ", kProductSeparator)) != std::string::npos;
+}
+
 Result<> validate_upload(const commands::UploadFile& upload) {
   RETURN_IF_ERROR(validate_file_name(upload.name()));
   if (upload.name().starts_with('.') || upload.name().find('/') != std::string::npos) {

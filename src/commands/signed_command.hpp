@@ -68,6 +68,8 @@ std::string describe_command(const commands::Command& command);
 std::string describe_copy_product(std::string_view product_id);
 /// Also returns true if `resend_outcome` lacks the suffix of describe_copy_product().
 bool may_be_in_product(const commands::Outcome& resend_outcome, std::string_view product_id);
+/// Returns false only if may_be_in_product() is false for every product.
+bool may_be_in_any_product(const commands::Outcome& resend_outcome);
 /// An upload's name is one path component that does not start with a dot.
 Result<> validate_upload(const commands::UploadFile& upload);
 

@@ -106,6 +106,7 @@ Result<LogUpdate> CommandLog::read_all_entries(StoreBackend& backend) {
   LogUpdate update{.is_complete = true};
   for (const auto& [index, text] : texts) accept_entry(index, text, update);
   lost_index_ = std::min(std::max(previous.lost_index_, previous.last_index_), last_index_ + kSnapshotInterval);
+  update.has_unfilled_indices = lost_index_ < previous.last_index_;
   if (previous.last_index_ == 0 && texts.empty()) return update;
   ASSIGN_OR_RETURN(const std::optional<StoreIdentity> identity, read_store_identity(backend));
   store_id_ = identity ? identity->id : 0;

@@ -18,6 +18,8 @@ struct LogUpdate {
   bool is_complete = false;
   /// The store is the one of the previous update, but the log has gaps, or ends earlier than it did.
   bool has_lost_entries = false;
+  /// The log ends so much earlier that empty entries do not fill all of the lost indices.
+  bool has_unfilled_indices = false;
   bool has_appended = false;  ///< False if the append must be repeated.
   std::vector<operations::LogEntry> entries;
   std::vector<Error> errors;  ///< One for each entry that is skipped because of damage.

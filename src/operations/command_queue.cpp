@@ -179,14 +179,15 @@ void CommandQueue::handle_record_change(const CommandRecord& record) {
 }
 
 void CommandQueue::withdraw_command(std::uint64_t id, CommandTable::Callback callback, TimePoint now) {
-  const Result<CommandRecord> record = get_command(id);
-  if (!record) return callback(tl::make_unexpected(record.error()));
-  if (is_final(record->state) && record->state != CommandState::Withdrawn)
-    return callback(make_error(ErrorCode::Conflict, "command {:016x} has the state {}", id, to_string(record->state)));
-  if (is_cancellation(record->command.body))
-    return callback(make_error(ErrorCode::Conflict, "a cancellation cannot be withdrawn"));
-  finish_command(*record, CommandState::Withdrawn, now);
-  table_.synchronize_log(std::move(callback));
+  fetch_command(id, [this, id, finish = std::move(callback), now](const Result<CommandRecord>& record) {
+    if (!record) return finish(tl::make_unexpected(record.error()));
+    if (is_final(record->state) && record->state != CommandState::Withdrawn)
+      return finish(make_error(ErrorCode::Conflict, "command {:016x} has the state {}", id, to_string(record->state)));
+    if (is_cancellation(record->command.body))
+      return finish(make_error(ErrorCode::Conflict, "a cancellation cannot be withdrawn"));
+    finish_command(*record, CommandState::Withdrawn, now);
+    table_.synchronize_log(finish);
+  });
 }
 
 void CommandQueue::finish_command(CommandRecord record, CommandState state, TimePoint now) {
@@ -205,6 +206,13 @@ Result<CommandRecord> CommandQueue::get_command(std::uint64_t id) const {
   if (const auto entry = table_.get_records().find(id); entry != table_.get_records().end()) return entry->second;
   RETURN_IF_ERROR(table_.get_log_status());
   return make_error(ErrorCode::NotFound, "the ground has no command {:016x}", id);
+}
+
+void CommandQueue::fetch_command(std::uint64_t id, std::function<void(Result<CommandRecord>)> callback) {
+  if (table_.find_record(id) != nullptr) return callback(get_command(id));
+  // After a timeout, an exchange that began before this call can still succeed. So the lookup is part of the callback,
+  // in which the log's status is the result of this synchronization.
+  table_.synchronize_log([this, id, finish = std::move(callback)](const Result<>&) { finish(get_command(id)); });
 }
 
 std::vector<CommandRecord> CommandQueue::list_commands(const std::optional<std::string>& node_name,

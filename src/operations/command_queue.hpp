@@ -24,6 +24,8 @@ class CommandQueue final : public OperationsEndpoint {
   /// still run, and its outcome is then recorded.
   void withdraw_command(std::uint64_t id, CommandTable::Callback callback, TimePoint now);
   [[nodiscard]] Result<CommandRecord> get_command(std::uint64_t id) const;
+  /// Like get_command(), but reads the log if the command is unknown. NotFound implies that this read has succeeded.
+  void fetch_command(std::uint64_t id, std::function<void(Result<CommandRecord>)> callback);
   /// Returns the newest commands first, without `document` and `reply`. Omits final commands before any other.
   [[nodiscard]] std::vector<CommandRecord> list_commands(const std::optional<std::string>& node_name,
                                                          std::size_t max_count) const;

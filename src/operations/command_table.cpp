@@ -1,5 +1,6 @@
 #include "operations/command_table.hpp"
 
+#include "operations/deletion_guard.hpp"
 #include "wire/protobuf_bytes.hpp"
 
 namespace crossflow {
@@ -105,9 +106,9 @@ Result<> CommandTable::check_capacity(std::span<const CommandRecord> added) cons
   std::size_t byte_count = 0;
   std::size_t copy_count = 0;
   const auto count_record = [&](const CommandRecord& record) {
-    const bool is_copy = is_recovery_copy(record.command.body);
-    if (is_copy) ++copy_count;
-    if (is_copy || !is_final(record.state)) byte_count += estimate_stored_bytes(record);
+    if (is_final(record.state) && !retained_ids_.contains(record.command.id)) return;
+    if (is_recovery_copy(record.command.body)) ++copy_count;
+    byte_count += estimate_stored_bytes(record);
   };
   for (const CommandRecord& record : added) {
     if (!records_.contains(record.command.id)) count_record(record);
@@ -117,8 +118,8 @@ Result<> CommandTable::check_capacity(std::span<const CommandRecord> added) cons
   for (const auto& [id, record] : records_) count_record(record);
   if (adds_copy && copy_count > kMaxCopyCount) {
     return make_error(ErrorCode::NoSpace,
-                      "the command log keeps every resend, export and send-unidentified, and has reached its limit of "
-                      "{}; docs/recovery.md shows how to start a new log",
+                      "the command log has reached its limit of {} resend, export and send-unidentified commands on "
+                      "which a deletion can depend; docs/recovery.md shows how to start a new log",
                       kMaxCopyCount);
   }
   if (byte_count <= kMaxRetainedBytes) return {};
@@ -127,10 +128,15 @@ Result<> CommandTable::check_capacity(std::span<const CommandRecord> added) cons
 }
 
 void CommandTable::retire_record(const CommandRecord& record) {
-  // check_deletion() would permit the deletion of content whose copy command it no longer finds.
-  if (is_recovery_copy(record.command.body)) {
-    ++retained_count_;
-    return;
+  if (const commands::Command& body = record.command.body; is_recovery_copy(body)) {
+    // check_deletion() would permit a deletion if it no longer found the copy command that refuses it, and would refuse
+    // one if it no longer found the later command for the same content.
+    std::pair content(body.node_name(), get_content_key(body));
+    if (may_refuse_deletion(record) || retained_contents_.contains(content)) {
+      retained_ids_.insert(record.command.id);
+      retained_contents_.insert(std::move(content));
+      return;
+    }
   }
   const std::size_t size = kRecordOverheadBytes + record.command.body.ByteSizeLong() + record.reply.size() +
                            std::max(record.reply.size(), record.outcome.ByteSizeLong());
@@ -207,7 +213,8 @@ bool CommandTable::has_lost_command(const std::vector<CommandRecord>& records) c
 
 Result<> CommandTable::check_restore(const Exchange& exchange, TimePoint now) {
   loss_time_ = loss_time_.value_or(now);
-  if (exchange.update.has_lost_entries && now < *loss_time_ + kRestoreTimeout && has_lost_command(exchange.records)) {
+  if (exchange.update.has_lost_entries && now < *loss_time_ + kRestoreTimeout &&
+      (exchange.update.has_unfilled_indices || has_lost_command(exchange.records))) {
     return make_error(ErrorCode::Unavailable,
                       "it has lost entries, and the node waits {} min for their restore; restart the ground nodes to "
                       "continue without them",

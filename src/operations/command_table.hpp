@@ -36,7 +36,7 @@ class CommandTable {
   [[nodiscard]] CommandRecord* find_record(std::uint64_t id);
   [[nodiscard]] const std::map<std::uint64_t, CommandRecord>& get_records() const { return records_; }
   [[nodiscard]] std::size_t count_pending_records() const {
-    return records_.size() - finished_.size() - retained_count_;
+    return records_.size() - finished_.size() - retained_ids_.size();
   }
   /// Fails if the records that are never evicted would exceed their limits with those of `added` that are new.
   [[nodiscard]] Result<> check_capacity(std::span<const CommandRecord> added) const;
@@ -87,7 +87,9 @@ class CommandTable {
   std::vector<std::string> local_paths_;      // The files that the import replaces. Constant after the construction.
   std::deque<std::pair<std::uint64_t, std::size_t>> finished_;  // IDs and sizes, oldest first.
   std::size_t finished_bytes_ = 0;
-  std::size_t retained_count_ = 0;  // Finished copy commands, which are not in `finished_` and are never evicted.
+  // The finished copy commands on which a deletion can depend. They are not in `finished_`, and are never evicted.
+  std::set<std::uint64_t> retained_ids_;
+  std::set<std::pair<std::string, FileKey>> retained_contents_;  // Their satellites and sources.
   std::uint64_t next_arrival_index_ = 0;
 
   CommandLog log_{"commands/log.1"};

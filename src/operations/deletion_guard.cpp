@@ -7,13 +7,6 @@
 namespace crossflow {
 namespace {
 
-/// Unidentified content has no tenant.
-FileKey get_content_key(const commands::Command& command) {
-  if (is_cancellation(command)) return get_changed_key(command);
-  const commands::RecoverSpool& recovery = command.recover_spool();
-  return {recovery.step().ends_with("-unidentified") ? "" : recovery.tenant(), recovery.name()};
-}
-
 /// Returns true if the operator can have seen `refusal` before issuing `deletion`. An earlier release
 /// records no acceptance, so its deletions follow no known refusal.
 bool is_known_refusal(const CommandRecord& refusal, const CommandRecord& deletion) {
@@ -36,9 +29,19 @@ bool may_delete_source(const commands::Command& deletion, const CommandRecord& c
 
 }  // namespace
 
+FileKey get_content_key(const commands::Command& command) {
+  if (is_cancellation(command)) return get_changed_key(command);
+  const commands::RecoverSpool& recovery = command.recover_spool();
+  return {recovery.step().ends_with("-unidentified") ? "" : recovery.tenant(), recovery.name()};
+}
+
 bool may_block_deletion(const CommandRecord& record) {
   if (record.state == CommandState::Succeeded) return is_resend(record);
   return is_recovery_copy(record.command.body);
+}
+
+bool may_refuse_deletion(const CommandRecord& copy) {
+  return copy.state != CommandState::Succeeded || (is_resend(copy) && may_be_in_any_product(copy.outcome));
 }
 
 bool is_refusal_of(const CommandRecord& record, const commands::Command& deletion) {

@@ -5,6 +5,12 @@
 
 namespace crossflow {
 
+/// Returns the content that `command` copies or deletes. Unidentified content has no tenant.
+FileKey get_content_key(const commands::Command& command);
+
+/// Returns true if check_deletion() can refuse a deletion because of `copy`, which must be a final copy command.
+bool may_refuse_deletion(const CommandRecord& copy);
+
 /// Returns true if `record` is a copy command for which check_deletion() may hold or refuse a deletion.
 bool may_block_deletion(const CommandRecord& record);
 

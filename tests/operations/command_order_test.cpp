@@ -137,9 +137,8 @@ TEST_F(OperationsTest, RestoreThatLacksOnlyResultsAndLogRequestsBlocksNoCommand)
 /// Restores the command log over itself, and confirms a command while the log still lacks its last entries.
 class LogRestoreTest : public OperationsTest {
  protected:
-  /// Returns that command's state on a ground node that starts afterwards, or Failed if it lacks the command. The log
-  /// has `command_count` earlier commands, and `restored_count` of its entries are back at the confirmation.
-  CommandState run_restore(bool restarts_ground_node, int command_count = 3, int restored_count = 1) {
+  /// Gives the log `command_count` commands, and removes all but `restored_count` of its entries.
+  void start_restore(int command_count, int restored_count) {
     for (int count = 0; count < command_count; ++count) {
       commands::Command logs = make_command(0);
       logs.mutable_fetch_logs();
@@ -147,28 +146,78 @@ class LogRestoreTest : public OperationsTest {
     }
     set_downlink(0);
     run_for(3s);
-    const auto file_system = store_disk.mount_file_system();
-    std::map<std::string, Bytes> backup;
     const std::string directory = "store/.crossflow/commands/log.1/";
     const std::vector<std::string> names = file_system->list_directory(directory).value();
     for (const std::string& name : names) backup[directory + name] = *read_whole_file(*file_system, directory + name);
     for (const auto& [path, contents] : backup | std::views::drop(restored_count))
       EXPECT_TRUE(file_system->remove_path(path));
+  }
+
+  void finish_restore() {
+    for (const auto& [path, contents] : backup) EXPECT_TRUE(replace_file(*file_system, path, contents));
+  }
+
+  /// Returns that command's state on a ground node that starts afterwards, or Failed if it lacks the command.
+  CommandState run_restore(bool restarts_ground_node) {
+    start_restore(/*command_count=*/3, /*restored_count=*/1);
     if (restarts_ground_node) restart_node(ground_id);
     run_for(3s);
     const std::uint64_t id = submit_ordered_command(make_command(0)).value();
     EXPECT_TRUE(is_confirmed(id));
-    for (const auto& [path, contents] : backup) EXPECT_TRUE(replace_file(*file_system, path, contents));
+    finish_restore();
+    return wait_after_restart(id);
+  }
+
+  CommandState wait_after_restart(std::uint64_t id) {
     run_for(3s);
     restart_node(ground_id);
     set_downlink(1000);
     EXPECT_TRUE(synchronize_log());
     return get_ground().queue->get_command(id) ? wait_for_command(id, 20s) : Failed;
   }
+
+  const std::unique_ptr<SimulatedFileSystem> file_system = store_disk.mount_file_system();
+  std::map<std::string, Bytes> backup;
 };
 
 TEST_F(LogRestoreTest, RestoreInPlaceOverwritesNoNewCommand) {
   EXPECT_EQ(run_restore(/*restarts_ground_node=*/false), Succeeded);
+}
+
+TEST_F(LogRestoreTest, RestoreInPlaceOfALongLogHidesNoNewCommand) {
+  start_restore(/*command_count=*/200, /*restored_count=*/0);
+  run_for(3s);
+  EXPECT_FALSE(submit_ordered_command(make_command(0)));
+  finish_restore();
+  EXPECT_EQ(wait_after_restart(submit_ordered_command(make_command(0)).value()), Succeeded);
+}
+
+TEST_F(LogRestoreTest, LongLogThatDoesNotReturnBlocksCommandsForOneHour) {
+  start_restore(/*command_count=*/200, /*restored_count=*/0);
+  run_for(3s);
+  EXPECT_FALSE(synchronize_log());
+  run_for(61min);
+  EXPECT_EQ(wait_after_restart(submit_ordered_command(make_command(0)).value()), Succeeded);
+}
+
+TEST(CommandLookupTest, CommandOfAnotherGroundNodeIsUnknownOnlyAfterAReadOfTheLog) {
+  OperatedFleet fleet(1, 1, 2);
+  fleet.run_for(3s);
+  const auto withdraw_new_command = [&](bool reaches_store) {
+    fleet.selected_ground_id = fleet.ground_id;
+    OperatedProcess& other = *fleet.processes[fleet.ground_id + 1];
+    other.reaches_store = reaches_store;
+    const std::uint64_t id = fleet.submit_command(fleet.make_command(0)).value();
+    fleet.selected_ground_id = fleet.ground_id + 1;
+    // The other node's latest exchange has succeeded, but began before the command was logged.
+    EXPECT_EQ(other.queue->get_command(id).error().code, ErrorCode::NotFound);
+    return fleet.await_request(
+        [&](CommandQueue& queue, const auto& finish) { queue.withdraw_command(id, finish, fleet.mesh.now); });
+  };
+  EXPECT_TRUE(withdraw_new_command(/*reaches_store=*/true));
+  const Result<> result = withdraw_new_command(/*reaches_store=*/false);
+  ASSERT_FALSE(result);
+  EXPECT_EQ(result.error().code, ErrorCode::Unavailable);
 }
 
 TEST_F(OperationsTest, UploadWhoseReplyWasLostDoesNotRunAgainAfterARestore) {
@@ -214,11 +263,6 @@ TEST_F(OperationsTest, CancellationWithAnUnconfirmedExpiryBlocksNoLaterCommand) 
 
 TEST_F(LogRestoreTest, RestoreInPlaceOverwritesNoCommandOfANodeThatStartsMeanwhile) {
   const CommandState state = run_restore(/*restarts_ground_node=*/true);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(state, Succeeded), "state");
-}
-
-TEST_F(LogRestoreTest, RestoreInPlaceOfALongLogHidesNoNewCommand) {
-  const CommandState state = run_restore(/*restarts_ground_node=*/false, /*command_count=*/200, /*restored_count=*/0);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(state, Succeeded), "state");
 }
 

@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "operations_fixture.hpp"
 
 namespace crossflow {
@@ -15,6 +17,41 @@ class DeletionGuardTest : public OperationsTest {
     copy.mutable_recover_spool()->set_name(file_id);
     copy.set_expiry_time_ms(copy.issue_time_ms() + 10'000);
     return copy;
+  }
+
+  /// Adds `count` copy commands for other files that have ended in `state`, with the step and the output of a result.
+  void add_finished_copies(int count, CommandState state, const std::string& step, const std::string& output = "") {
+    for (int index = 0; index < count; ++index) {
+      CommandRecord copy{.command = {.id = random()}, .state = state, .reply = "signed"};
+      copy.command.body = make_export(std::to_string(copy.command.id));
+      copy.command.body.mutable_recover_spool()->set_step(step);
+      copy.outcome.set_text(output);
+      get_ground().queue->get_table().merge_record(copy);
+    }
+  }
+
+  /// One reply of this size evicts all finished commands that can be evicted, including its own.
+  void evict_finished_commands() {
+    run_for(3s);  // A command that the log has yet to return would be added again.
+    CommandRecord record{.command = {.id = random()}, .state = Succeeded, .reply = std::string(9 << 20, 'x')};
+    record.command.body = make_command(0);
+    get_ground().queue->get_table().merge_record(record);
+  }
+
+  /// Adds 1,701 waiting commands of 14 kB, and submits another one.
+  Result<std::uint64_t> submit_after_large_commands() {
+    set_downlink(0);
+    commands::Command command = make_command(0);
+    command.mutable_change_settings()->add_assignments()->set_value(std::string(14'000, 'x'));
+    CommandRecord large_record = get_ground().queue->get_command(submit_ordered_command(command).value()).value();
+    large_record.logged_rank.reset();
+    for (int count = 0; count < 1'700; ++count) {  // 48 MB, beside up to 16 MiB of finished commands.
+      ++large_record.command.id;
+      large_record.command.body.set_node_name(fmt::format("other-{}", count / 200));
+      get_ground().queue->get_table().merge_record(large_record);
+    }
+    command.set_nonce(1);
+    return submit_command(command);
   }
 
   std::string get_output(std::uint64_t id) { return get_ground().queue->get_command(id).value().outcome.text(); }
@@ -100,26 +137,47 @@ TEST_F(DeletionGuardTest, FailedCopyOutlastsOtherFinishedCommands) {
   set_downlink(1000);
   const std::uint64_t other_id = submit_ordered_command(make_command(0)).value();
   ASSERT_EQ(wait_for_command(other_id, 20s), Succeeded);
-  // One reply of this size evicts all finished commands, including its own.
-  CommandRecord large_record = get_ground().queue->get_command(other_id).value();
-  ++large_record.command.id;
-  large_record.reply.resize(9 << 20);
-  get_ground().queue->get_table().merge_record(large_record);
+  evict_finished_commands();
   ASSERT_FALSE(get_ground().queue->get_command(other_id));
   EXPECT_EQ(get_ground().queue->get_table().count_pending_records(), 0);
   for (const CommandState expected_state : {Failed, Succeeded})
     EXPECT_EQ(wait_for_command(submit_ordered_command(make_cancellation("scene")).value(), 20s), expected_state);
 }
 
+TEST_F(DeletionGuardTest, CopiesThatCanRefuseNoDeletionAreNotLimited) {
+  add_finished_copies(10'000, Succeeded, "export");
+  add_finished_copies(10'000, Succeeded, "resend", "queued" + describe_copy_product(""));
+  EXPECT_TRUE(submit_ordered_command(make_export("further")));
+  evict_finished_commands();
+  EXPECT_LE(get_ground().queue->get_table().get_records().size(), 1);
+}
+
+TEST_F(DeletionGuardTest, ResendThatMayBeInAProductOutlastsOtherFinishedCommands) {
+  add_finished_copies(1, Succeeded, "resend", "queued" + describe_copy_product("orbit"));
+  add_finished_copies(1, Succeeded, "resend", "queued");
+  add_finished_copies(1, Succeeded, "resend", "queued" + describe_copy_product("orbit" + describe_copy_product("")));
+  evict_finished_commands();
+  EXPECT_EQ(get_ground().queue->get_table().get_records().size(), 3);
+}
+
+TEST_F(DeletionGuardTest, SuccessAfterAFailedCopyOutlastsOtherFinishedCommands) {
+  set_downlink(0);
+  ASSERT_EQ(wait_for_command(submit_ordered_command(make_export("scene")).value(), 20s), Expired);
+  set_downlink(1000);
+  ASSERT_EQ(wait_for_command(submit_ordered_command(make_export("scene")).value(), 20s), Succeeded);
+  evict_finished_commands();
+  EXPECT_EQ(wait_for_command(submit_ordered_command(make_cancellation("scene")).value(), 20s), Succeeded);
+}
+
+/// Expected to fail. README.md describes this known issue.
+TEST_F(DeletionGuardTest, CopyIsAcceptedAfterTenThousandFailedCopies) {
+  add_finished_copies(10'000, Failed, "export");
+  const bool is_accepted = submit_ordered_command(make_export("further")).has_value();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_accepted), "is_accepted");
+}
+
 TEST_F(DeletionGuardTest, CopyCommandsAreLimitedUntilTheLogIsRemoved) {
-  const std::uint64_t id = submit_ordered_command(make_export("scene")).value();
-  ASSERT_EQ(wait_for_command(id, 20s), Succeeded);
-  CommandRecord copy = get_ground().queue->get_command(id).value();
-  copy.logged_rank.reset();
-  for (int count = 1; count < 9'999; ++count) {
-    ++copy.command.id;
-    get_ground().queue->get_table().merge_record(copy);
-  }
+  add_finished_copies(9'999, Failed, "export");
   set_downlink(0);
   ASSERT_TRUE(submit_ordered_command(make_export("last")));
   set_downlink(1000);
@@ -136,20 +194,15 @@ TEST_F(DeletionGuardTest, CopyCommandsAreLimitedUntilTheLogIsRemoved) {
 
 /// An S3 client reads no record of over 64 MiB.
 TEST_F(DeletionGuardTest, LargeCommandsAreRefusedBeforeASnapshotBecomesUnreadable) {
-  set_downlink(0);
-  commands::Command command = make_command(0);
-  command.mutable_change_settings()->add_assignments()->set_value(std::string(14'000, 'x'));
-  CommandRecord large_record = get_ground().queue->get_command(submit_ordered_command(command).value()).value();
-  large_record.logged_rank.reset();
-  for (int count = 0; count < 1'700; ++count) {  // 48 MB, beside up to 16 MiB of finished commands.
-    ++large_record.command.id;
-    large_record.command.body.set_node_name(fmt::format("other-{}", count / 200));
-    get_ground().queue->get_table().merge_record(large_record);
-  }
-  command.set_nonce(1);
-  const Result<std::uint64_t> refused = submit_command(command);
+  const Result<std::uint64_t> refused = submit_after_large_commands();
   ASSERT_FALSE(refused);
   EXPECT_EQ(refused.error().code, ErrorCode::NoSpace);
+}
+
+/// Expected to fail. README.md describes this known issue.
+TEST_F(DeletionGuardTest, LargeCommandIsAcceptedBelowTheCountLimit) {
+  const bool is_accepted = submit_after_large_commands().has_value();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_accepted), "is_accepted");
 }
 
 TEST_F(DeletionGuardTest, UnguardedDeletionStartsOnlyAfterTheRunningCopyAndItsTimeout) {

@@ -78,11 +78,9 @@ def test_store_keeps_and_reports_a_setting_that_a_revocation_has_voided(fleet: L
 
 
 @pytest.mark.skipif(not UNGUARDED_BINARY.exists(), reason="run scripts/build-released.sh")
-@pytest.mark.parametrize(
-    "is_running",
-    [True, pytest.param(False, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="no copy remains"))],
-)
-def test_voided_setting_outlasts_a_change_through_an_earlier_release(fleet: LocalFleet, is_running: bool) -> None:
+@pytest.mark.parametrize("ground_state", ["running", "stopped", pytest.param("new", marks=pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="no copy of the setting remains"))])
+def test_voided_setting_outlasts_a_change_through_an_earlier_release(fleet: LocalFleet, ground_state: str) -> None:
     fleet.issue_keys("operator", "former")
     ground, old_ground = fleet.add_node("ground", "ground"), fleet.add_node("old-ground", "ground")
     old_ground.binary = UNGUARDED_BINARY
@@ -98,10 +96,12 @@ def test_voided_setting_outlasts_a_change_through_an_earlier_release(fleet: Loca
     fleet.start_nodes()
     wait_until(lambda: "(1 of 2" in ground.get_faults().get("policy", ""))
     wait_until(lambda: old_ground.send_request("GET", "/v1/fleet").json["revoked"])
-    if not is_running:
+    if ground_state != "running":
         ground.stop()
+    if ground_state == "new":
+        shutil.rmtree(fleet.directory / "ground")
     publish_change(fleet, old_ground, "policy", "set", TENANT, "--weight", "4")
-    if is_running:
+    if ground_state == "running":
         log_directory = fleet.store_directory / ".crossflow/commands/policy.1"
         wait_until((log_directory / f"{4:020}").exists)  # The three changes precede this entry.
         ground.stop()

@@ -84,7 +84,7 @@ struct GroundOperations::State {
   WallClock wall_clock = read_wall_clock();
   FleetTable table{environment, wall_clock, TimePoint::clock::now()};
   const StoreAccess access_store = std::bind_front(access_present_store, std::ref(stores.get_store()));
-  PolicyPublisher policy_publisher{agent, access_store, store_caller, tasks, environment.executor};
+  PolicyPublisher policy_publisher{agent, access_store, store_caller, tasks, environment};
   TelemetryBackup telemetry_backup{table, access_store, environment.executor,
                                    environment.credentials.get_identity().name};
   CommandQueue queue{environment, access_store, std::bind_front(cancel_in_ledger, std::ref(stores)), wall_clock};
@@ -294,8 +294,9 @@ struct GroundOperations::State {
 
   Result<HttpResponse> get_command(const HttpRequest& request) {
     ASSIGN_OR_RETURN(const std::uint64_t id, parse_command_id(request));
-    if (!get_record(id)) std::ignore = synchronize_log();
-    ASSIGN_OR_RETURN(CommandRecord record, get_record(id));
+    ASSIGN_OR_RETURN(CommandRecord record, tasks.await_callback<CommandRecord>([&](auto finish, TimePoint /*now*/) {
+      queue.fetch_command(id, finish);
+    }));
     RETURN_IF_ERROR(run_long_poll(request, [&](TimePoint deadline) -> Result<bool> {
       if (is_final(record.state) || TimePoint::clock::now() >= deadline) return true;
       std::this_thread::sleep_for(kCommandCheckInterval);

@@ -7,16 +7,23 @@ namespace crossflow {
 namespace {
 
 constexpr Duration kReadInterval = 5s;
+/// The last entry that this node has read. An earlier release may omit its voided settings while this node is down.
+constexpr const char* kCopyFileName = "/policy-log.1";
 
 }  // namespace
 
 PolicyPublisher::PolicyPublisher(FleetAgent& agent, StoreAccess access_store, StoreCaller& store_caller,
-                                 TaskQueue& tasks, Executor& executor)
+                                 TaskQueue& tasks, const OperationsEnvironment& environment)
     : agent_(agent),
       access_store_(std::move(access_store)),
       store_caller_(store_caller),
       tasks_(tasks),
-      executor_(executor) {}
+      environment_(environment),
+      copy_executor_(environment.executor) {
+  // The log replaces a missing or damaged copy.
+  if (const Result<Bytes> copy = read_whole_file(environment.file_system, environment.state_directory + kCopyFileName))
+    logged_documents_ = decode_document_list(*copy).value_or(std::vector<Bytes>());
+}
 
 Result<> PolicyPublisher::publish_documents(const std::vector<Bytes>& documents) {
   ASSIGN_OR_RETURN(const PolicyReplica replica,
@@ -42,10 +49,21 @@ void PolicyPublisher::merge_logged_documents(std::vector<Bytes> documents) {
   const PolicyReplica& replica = agent_.get_policy_replica();
   if (!documents.empty()) {
     has_unlogged_settings_ = replica.restore_voided_settings(logged_documents_, documents);
-    logged_documents_ = std::move(documents);
+    std::swap(logged_documents_, documents);
+    if (logged_documents_ != documents) store_logged_documents();
   }
   voided_settings_.clear();
   if (!replica.get_revocations().empty()) voided_settings_ = replica.find_voided_settings(logged_documents_);
+}
+
+void PolicyPublisher::store_logged_documents() {
+  copy_executor_.submit_work(
+      [this, contents = encode_document_list(logged_documents_)] {
+        return replace_file(environment_.file_system, environment_.state_directory + kCopyFileName, contents);
+      },
+      [this](const Result<>& result, TimePoint /*now*/) {
+        if (!result) environment_.on_error(result.error());
+      });
 }
 
 void PolicyPublisher::add_faults(std::vector<ComponentFault>& faults) const {
@@ -89,8 +107,9 @@ void PolicyPublisher::poll(TimePoint now) {
     merge_logged_documents(documents);
     read_time_ = completion_time + kReadInterval;
   };
-  if (!has_unlogged_settings_) return executor_.submit_work([this] { return read_documents(); }, merge_documents);
-  executor_.submit_work(
+  if (!has_unlogged_settings_)
+    return environment_.executor.submit_work([this] { return read_documents(); }, merge_documents);
+  environment_.executor.submit_work(
       [this, replica = agent_.get_policy_replica(), earlier_documents = logged_documents_] {
         std::vector<Bytes> documents = log_voided_settings(replica, earlier_documents);
         return documents.empty() ? read_documents() : documents;  // A full store can still be read.

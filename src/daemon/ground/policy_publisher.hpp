@@ -2,6 +2,8 @@
 #pragma once
 
 #include "base/component_fault.hpp"
+#include "base/serial_executor.hpp"
+#include "commands/operations_environment.hpp"
 #include "daemon/ground/store_caller.hpp"
 #include "operations/policy_log.hpp"
 
@@ -13,8 +15,9 @@ class FleetAgent;
 /// outlive the publisher.
 class PolicyPublisher {
  public:
+  /// Blocks while it reads the state directory's copy of the log.
   PolicyPublisher(FleetAgent& agent, StoreAccess access_store, StoreCaller& store_caller, TaskQueue& tasks,
-                  Executor& executor);
+                  const OperationsEnvironment& environment);
 
   /// Blocks, on any thread but the node's. Unavailable means that the log may or may not have `documents`.
   Result<> publish_documents(const std::vector<Bytes>& documents);
@@ -25,6 +28,8 @@ class PolicyPublisher {
 
  private:
   void merge_logged_documents(std::vector<Bytes> documents);
+  /// Copies `logged_documents_` to the state directory.
+  void store_logged_documents();
   /// These two block, and return the log's documents, or none after a failure.
   std::vector<Bytes> read_documents();
   [[nodiscard]] std::vector<Bytes> log_voided_settings(const PolicyReplica& replica,
@@ -34,7 +39,8 @@ class PolicyPublisher {
   const StoreAccess access_store_;
   StoreCaller& store_caller_;
   TaskQueue& tasks_;
-  Executor& executor_;
+  const OperationsEnvironment& environment_;
+  SerialExecutor copy_executor_;
   PolicyLog log_;
   std::vector<Bytes> logged_documents_;
   // An earlier release has omitted voided settings from the log, and `logged_documents_` still has them.
