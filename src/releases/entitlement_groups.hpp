@@ -25,26 +25,31 @@ struct EntitlementSlot {
 /// By tenant and slot number.
 using DaySlots = std::map<std::pair<std::string, std::uint32_t>, EntitlementSlot>;
 
-/// In each slot, groups that have a satellite in common are merged, and keep a sum for each ground node.
+/// In each slot, groups that have a satellite in common are merged, and keep a sum for each ground node and each
+/// period in which it has heard the group without an interruption.
 class EntitlementGroups {
  public:
   void add_sample(const std::string& node_name, const EntitlementSample& sample, std::uint32_t time_s);
   /// Adds a result of encode_record() of `node_name`. Returns false if `text` is damaged.
   bool add_record(const std::string& node_name, std::string_view text);
-  /// For the groups of one node. Each has a line "satellites ID ID ...", and then a line for each tenant.
+  /// For the groups of one node. Each has a line "satellites ID ID ...", and then a line with each tenant's total.
+  /// If the tenant has several periods, a line for each precedes that one.
   [[nodiscard]] std::string encode_record() const;
-  /// Adds up the groups, each with the largest total of nodes whose periods are disjoint.
+  /// Adds up the groups, each with the largest total of sums whose periods are disjoint.
   [[nodiscard]] DaySlots sum_groups() const;
 
  private:
   struct Group {
     std::set<std::uint32_t> satellite_ids;
-    std::map<std::string, std::map<std::string, EntitlementSlot>> sums;  // By tenant and node.
+    std::map<std::string, std::map<std::string, std::vector<EntitlementSlot>>> sums;  // By tenant and node.
   };
 
-  void add_group(std::uint32_t slot_number, Group group);
+  /// Joins the sums of a node that overlap, or that end at `contact_start_s` or later.
+  void add_group(std::uint32_t slot_number, Group group, std::uint32_t contact_start_s = UINT32_MAX);
 
   std::map<std::uint32_t, std::vector<Group>> groups_;  // By slot number.
+  // For each satellite of the last sample, the time since which every sample has had it.
+  std::map<std::uint32_t, std::uint32_t> contact_starts_s_;
 };
 
 }  // namespace crossflow

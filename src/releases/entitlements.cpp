@@ -1,5 +1,6 @@
 #include "releases/entitlements.hpp"
 
+#include <condition_variable>
 #include <thread>
 
 #include "base/field_parser.hpp"
@@ -16,6 +17,7 @@ constexpr const char* kEntitlementArea = "entitlements";
 /// Has the records DATE.NODE.NONCE.
 constexpr const char* kGroupArea = "entitlement-groups";
 constexpr Duration kWriteInterval = 10s;
+constexpr Duration kLastWriteTimeout = 3s;
 
 std::string format_date(WallTime time) { return format_timestamp(time).substr(0, std::size("YYYY-MM-DD") - 1); }
 
@@ -112,6 +114,7 @@ struct EntitlementRecorder::State {
     const std::string current_date = format_date(WallTime(1s * current_number * kEntitlementSlotSeconds));
     std::erase_if(day_groups, [&](const auto& day) { return day.first != current_date && !days.contains(day.first); });
     is_writing = false;
+    write_finished.notify_all();
   }
 
   struct DayGroups {
@@ -131,25 +134,36 @@ struct EntitlementRecorder::State {
   std::map<std::string, DaySlots> days;  // By date.
   std::map<std::string, DayGroups> day_groups;
   bool is_writing = false;
+  std::condition_variable write_finished;
 };
 
 EntitlementRecorder::EntitlementRecorder(const std::string& store_location, const std::string& node_name)
     : state_(new State{store_location, node_name}) {}
 
+EntitlementRecorder::~EntitlementRecorder() {
+  const auto deadline = std::chrono::steady_clock::now() + kLastWriteTimeout;
+  const auto is_idle = [&] { return !state_->is_writing; };
+  std::unique_lock lock(state_->mutex);
+  if (!state_->write_finished.wait_until(lock, deadline, is_idle) || state_->days.empty()) return;
+  state_->is_writing = true;
+  std::thread(&State::write_days, state_, slot_number_).detach();
+  state_->write_finished.wait_until(lock, deadline, is_idle);
+}
+
 void EntitlementRecorder::add_sample(const EntitlementSample& sample, WallTime wall_time, TimePoint now) {
   const auto time_s = static_cast<std::uint32_t>(wall_time.time_since_epoch() / 1s);
+  slot_number_ = time_s / kEntitlementSlotSeconds;
   const std::lock_guard lock(state_->mutex);
   const std::string date = format_date(wall_time);
   for (const GroupEntitlements& group : sample) {
     for (const auto& [tenant, byte_count] : group.bytes) {
-      state_->days[date][{tenant, time_s / kEntitlementSlotSeconds}].add_slot(
-          {static_cast<std::uint64_t>(byte_count), time_s, time_s});
+      state_->days[date][{tenant, slot_number_}].add_slot({static_cast<std::uint64_t>(byte_count), time_s, time_s});
     }
   }
   state_->day_groups[date].groups.add_sample(state_->node_name, sample, time_s);
   if (now < write_time_ || state_->days.empty() || std::exchange(state_->is_writing, true)) return;
   write_time_ = now + kWriteInterval;
-  std::thread(&State::write_days, state_, time_s / kEntitlementSlotSeconds).detach();
+  std::thread(&State::write_days, state_, slot_number_).detach();
 }
 
 }  // namespace crossflow

@@ -9,11 +9,13 @@ namespace crossflow {
 /// Prorates the slots of 5 minutes in which the period starts and ends.
 Result<TenantBytes> read_entitlements(StoreBackend& records, WallTime start_time, WallTime end_time);
 
-/// Writes on a detached thread, so a store that hangs delays neither the node nor its exit. Each process has a record
-/// of its EntitlementGroups. A shared record, which earlier versions also use, has the largest total of one node.
+/// Writes on a detached thread, so a store that hangs does not delay the node. Each process has a record of its
+/// EntitlementGroups. A shared record, which earlier versions also use, has the largest total of one node.
 class EntitlementRecorder {
  public:
   EntitlementRecorder(const std::string& store_location, const std::string& node_name);
+  /// Writes the last samples, and waits up to 3 s for that.
+  ~EntitlementRecorder();
 
   /// Does not block. Call it every few seconds, with the bytes since the previous call.
   void add_sample(const EntitlementSample& sample, WallTime wall_time, TimePoint now);
@@ -22,6 +24,7 @@ class EntitlementRecorder {
   struct State;
   const std::shared_ptr<State> state_;
   TimePoint write_time_;
+  std::uint32_t slot_number_ = 0;  // Of the last sample.
 };
 
 }  // namespace crossflow

@@ -37,7 +37,8 @@ TEST(EntitlementsTest, SumsAddUpAcrossARestartButNotAcrossGroundNodes) {
   EXPECT_EQ(run_process("restarted", 60s), 2000);
 }
 
-TEST(EntitlementsTest, LastSamplesOfAStoppedGroundNodeAreRecorded) {
+/// Returns the recorded bytes of two samples of 1,000 bytes, which are 2 s apart.
+double record_two_samples(bool stops_recorder) {
   const TemporaryDirectory directory;
   GuardedStore ground(make_directory_location(get_posix_file_system(), directory.get_path()), {}, {.seed = 1}, 1);
   require_value(SampleFile({"imaging", "scene"}, 1, 10).deliver_file(ground));
@@ -46,14 +47,23 @@ TEST(EntitlementsTest, LastSamplesOfAStoppedGroundNodeAreRecorded) {
   const auto read_bytes = [&] {
     return require_value(read_entitlements(*records, start_time, start_time + 1h))["imaging"];
   };
-  {
-    EntitlementRecorder recorder(directory.get_path(), "ground");
-    recorder.add_sample({{{1}, {{"imaging", 1000}}}}, start_time, TimePoint());
-    for (int count = 0; count < 6000 && read_bytes() == 0; ++count) std::this_thread::sleep_for(10ms);
-    ASSERT_EQ(read_bytes(), 1000);
-    recorder.add_sample({{{1}, {{"imaging", 1000}}}}, start_time + 2s, TimePoint() + 2s);
-  }
-  const double byte_count = read_bytes();
+  std::optional<EntitlementRecorder> recorder(std::in_place, directory.get_path(), "ground");
+  recorder->add_sample({{{1}, {{"imaging", 1000}}}}, start_time, TimePoint());
+  for (int count = 0; count < 6000 && read_bytes() == 0; ++count) std::this_thread::sleep_for(10ms);
+  EXPECT_EQ(read_bytes(), 1000);
+  recorder->add_sample({{{1}, {{"imaging", 1000}}}}, start_time + 2s, TimePoint() + 2s);
+  if (stops_recorder) recorder.reset();
+  // On a busy disk, the last write can outlast the destructor's timeout.
+  for (int count = 0; stops_recorder && count < 2000 && read_bytes() < 2000; ++count) std::this_thread::sleep_for(10ms);
+  return read_bytes();
+}
+
+TEST(EntitlementsTest, LastSamplesOfAStoppedGroundNodeAreRecorded) {
+  EXPECT_EQ(record_two_samples(/*stops_recorder=*/true), 2000);
+}
+
+TEST(EntitlementsTest, LastSamplesOfACrashedGroundNodeAreRecorded) {
+  const double byte_count = record_two_samples(/*stops_recorder=*/false);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(byte_count, 2000), "2000");
 }
 
@@ -116,7 +126,38 @@ TEST(EntitlementsTest, HandoverBetweenUnconnectedGroundNodesLosesNothingOfItsSlo
 }
 
 TEST(EntitlementsTest, SatelliteThatReturnsToItsGroundNodeLosesNothingOfItsSlot) {
-  const std::uint64_t byte_count = sum_samples({{"a", {1}, 10}, {"b", {1}, 100}, {"a", {1}, 200}});
+  EXPECT_EQ(sum_samples({{"a", {1}, 10}, {"b", {1}, 100}, {"a", {1}, 200}}), 3000);
+}
+
+/// The node has a share at 10 s and at 200 s, and another has one at 100 s. Returns the first node's record too.
+std::pair<std::uint64_t, std::string> sum_interrupted_share(const EntitlementSample& sample_between) {
+  const EntitlementSample sample{{{1}, {{"imaging", 1000}}}};
+  EntitlementGroups groups;
+  groups.add_sample("a", sample, 10);
+  groups.add_sample("a", sample_between, 100);
+  groups.add_sample("a", sample, 200);
+  groups.add_sample("a", sample, 202);
+  EntitlementGroups all_groups;
+  EXPECT_TRUE(all_groups.add_record("a", groups.encode_record()));
+  all_groups.add_sample("b", sample, 100);
+  return {all_groups.sum_groups()[{"imaging", 0}].byte_count, groups.encode_record()};
+}
+
+TEST(EntitlementsTest, RecordHasAPeriodForEachContactAndEndsWithTheirTotal) {
+  const auto [byte_count, record] = sum_interrupted_share({});
+  EXPECT_EQ(byte_count, 4000);
+  EXPECT_EQ(record, "satellites 1\n10 10 1000 imaging\n200 202 2000 imaging\n10 202 3000 imaging\n");
+}
+
+TEST(EntitlementsTest, NodeThatKeepsHearingASatelliteHasOnePeriod) {
+  EXPECT_EQ(sum_interrupted_share({{{1}, {}}}).first, 3000);
+}
+
+TEST(EntitlementsTest, OverlappingContactsOfTwoGroundNodesLoseNothingOfTheirSlot) {
+  EntitlementGroups groups;
+  for (const std::uint32_t time_s : {10, 100}) groups.add_sample("a", {{{1}, {{"imaging", 1000}}}}, time_s);
+  for (const std::uint32_t time_s : {100, 190}) groups.add_sample("b", {{{1}, {{"imaging", 1000}}}}, time_s);
+  const std::uint64_t byte_count = groups.sum_groups()[{"imaging", 0}].byte_count;
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(byte_count, 3000), "3000");
 }
 
