@@ -6,8 +6,9 @@
 - **Fix:** copies use `pwrite()`. A follower reads one record of each further bucket in another thread, and skips the store while that read
   has taken over 5 s. It lists no late releases in a bucket, which has none.
 - **Second fix:** a follower's start uses the same probe.
-- **Open:** a request that is in flight, the retry of that store's files and a hung second directory still block the process.
-  A fix needs a delivery thread for each store. `test_retry_in_an_unresponsive_store_delays_no_file_of_another` is expected to fail.
-- **Cost:** one more request to each further bucket for each poll.
-- **Tests:** `test_copy_is_written_with_a_call_that_the_hang_monitor_reports`, `test_unresponsive_store_delays_no_file_of_another` and
+- **Third fix:** so does each batch of retries, which skips the files of a store that fails it.
+- **Open:** a request that is in flight, and a hung second directory, still block the process, as in [the case of a removal](bug-1332-hung-removal-stops-delivery.md).
+- **Cost:** one more request to each further bucket for each poll and each batch of retries.
+- **Tests:** `test_retry_in_an_unresponsive_store_delays_no_file_of_another`,
+  `test_copy_is_written_with_a_call_that_the_hang_monitor_reports`, `test_unresponsive_store_delays_no_file_of_another` and
   `test_unresponsive_store_does_not_delay_the_start`.

@@ -118,7 +118,7 @@ Result<bool> DeliveryLoop::advance_deliveries(TimePoint now) {
   finished_ids_.clear();
   RETURN_IF_ERROR(cursor_.close_stale_feed());
   ASSIGN_OR_RETURN(ReleaseFeed* const feed, cursor_.open_feed());
-  RETURN_IF_ERROR(advance_retries(now));
+  RETURN_IF_ERROR(advance_retries(*feed, now));
   auto releases = feed->read_releases();
   failed_stores_ = feed->get_failed_stores();
   if (failed_stores_.empty()) RETURN_IF_ERROR(releases);
@@ -166,7 +166,20 @@ Result<> DeliveryLoop::deliver_page(const ReleaseFeed& feed, std::vector<LedgerR
   return deliver_batch(releases, BatchSource::Log);
 }
 
-Result<> DeliveryLoop::advance_retries(TimePoint now) {
+std::vector<std::string> DeliveryLoop::select_reachable_files(ReleaseFeed& feed,
+                                                              std::span<const std::string> file_ids) {
+  std::map<std::size_t, Result<>> store_results;
+  std::vector<std::string> reachable_ids;
+  for (const std::string& file_id : file_ids) {
+    const std::size_t store_index = context_.store.get_store_index({context_.tenant, file_id});
+    if (!store_results.contains(store_index)) store_results[store_index] = feed.open_store(store_index);
+    const Result<>& result = store_results[store_index];
+    result ? reachable_ids.push_back(file_id) : settings_.report_failure(file_id, result.error());
+  }
+  return reachable_ids;
+}
+
+Result<> DeliveryLoop::advance_retries(ReleaseFeed& feed, TimePoint now) {
   if (retried_ids_.empty()) {
     if (now < retry_time_) return {};
     RETURN_IF_ERROR(enqueue_late_releases());
@@ -177,7 +190,8 @@ Result<> DeliveryLoop::advance_retries(TimePoint now) {
     retry_time_ = settings_.repeats_retries ? now + retry_backoff_.take_delay() : TimePoint::max();
   }
   const std::size_t count = std::min<std::size_t>(retried_ids_.size(), 8 * settings_.thread_count);
-  RETURN_IF_ERROR(retry_files(std::span(retried_ids_).last(count), BatchSource::RetryQueue));
+  RETURN_IF_ERROR(
+      retry_files(select_reachable_files(feed, std::span(retried_ids_).last(count)), BatchSource::RetryQueue));
   retried_ids_.resize(retried_ids_.size() - count);
   if (!finished_ids_.empty()) {
     retry_backoff_.reset_delay();

@@ -53,7 +53,9 @@ class DeliveryLoop {
   Result<bool> advance_deliveries(TimePoint now);
   /// Delivers the releases that `feed` has just returned, and queues those of the gaps that it has passed.
   Result<> deliver_page(const ReleaseFeed& feed, std::vector<LedgerRecord> releases);
-  Result<> advance_retries(TimePoint now);
+  Result<> advance_retries(ReleaseFeed& feed, TimePoint now);
+  /// Reports and omits the files of each store that `feed` cannot open, whose requests could wait for their timeouts.
+  std::vector<std::string> select_reachable_files(ReleaseFeed& feed, std::span<const std::string> file_ids);
   Result<> retry_files(std::span<const std::string> file_ids, BatchSource source);
   /// On success, each release is delivered or is in the retry queue, or the cursor's feed is closed.
   Result<> deliver_batch(const std::vector<LedgerRecord>& releases, BatchSource source);

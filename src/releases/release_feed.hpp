@@ -51,6 +51,8 @@ class ReleaseFeed {
   [[nodiscard]] bool checks_log_ends() const { return checks_log_ends_; }
   /// `probe_store` gets the index of each store but the first before it is read. An error counts as that store's.
   void set_store_probe(std::function<Result<>(std::size_t)> probe_store) { probe_store_ = std::move(probe_store); }
+  /// Probes the store. Gives it its check, and parses its part of the cursor, unless that is done.
+  Result<> open_store(std::size_t store_index);
   /// As ReleaseLogReader::set_limit().
   void set_limit(LogHeads heads, HoldPeriod hold_period) {
     max_heads_ = std::move(heads);
@@ -60,8 +62,6 @@ class ReleaseFeed {
   [[nodiscard]] Result<> check_completeness() const;
 
  private:
-  /// Probes the store. Gives it its check, and parses its part of the cursor, unless that is done.
-  Result<> open_store(std::size_t store_index);
   Result<std::vector<std::string>> list_tenants(std::size_t store_index);
   /// Initializes each store, or only the first if the others may fail.
   Result<> initialize_cursor();
