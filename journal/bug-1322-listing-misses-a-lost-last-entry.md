@@ -10,11 +10,14 @@
 - **Second fix:** until that node released another file or restarted, a listing reported nothing. Now `list` and `usage` first compare the open chains with
   the history, name the missing releases and exit with 1. The log entry precedes the history entry, except for a file that a conflict has listed before its
   publication, and the listing then does lack a release. The report repeats until the chain continues or is closed, even for a cursor that has read the entry.
-- **Still open:** a tenant's own listing. It can read only its log and its ledger. The log is the same with and without a lost end, so only a comparison with the
-  whole ledger would show it, in every run; the cursor exists to avoid that. A second record of each chain's head would work, at one more synced write before
-  each receipt, and was not built. `test_listing_of_a_tenant_reports_a_lost_last_entry_without_its_ground_node` is expected to fail.
+- **Third fix:** a tenant can read only its log and its ledger. Each chain now has a head record beside its name, with the number of its last entry, which is
+  written before each receipt. Every listing checks that this entry exists. The record holds its line twice, so damage makes it void. An adoption, or the import of a
+  restored copy, removes a record that is newer than its log. It is not the record that names the chain, because a directory listing can omit a name that is being replaced.
+- **Still open:** a chain of an earlier version has no such record, so all that its tenant's cursor reads is the same with and without a lost end.
+  `test_listing_without_the_history_reports_a_lost_last_entry_of_an_earlier_version` is expected to fail.
 - **Cost:** after a restart, the collector makes about 70 reads for each tenant. If a tenant had fewer than 32 releases, it reads the earlier session's
   history once for all tenants, which is one read for 256 entries. Each listing of the operator now makes the same reads for each open chain.
-  Counted, not timed.
-- **Tests:** `test_listing_reports_a_lost_last_entry_without_its_ground_node`, `test_listing_reports_a_gap_once_and_then_a_lost_last_entry`,
+  Each log entry takes one more replacement of a record, which is three syncs or one PUT. A tenant's `usage --until` also fails for a loss after its period.
+- **Tests:** `test_listing_of_a_tenant_reports_a_lost_last_entry_without_its_ground_node`, `RepeatedReleaseCompletesTheHeadRecordAndNeverLowersIt`,
+  `HeadRecordMarksNoLossIfItIsDamagedOrFromBeforeAnAdoption`, `test_listing_reports_a_lost_last_entry_without_its_ground_node`, `test_listing_reports_a_gap_once_and_then_a_lost_last_entry`,
   `test_adopted_store_that_lacked_its_last_log_entry_reports_no_loss`, `test_listing_reports_lost_last_entries_once_their_chain_is_closed` and `ReleaseLogTest.EveryCursorNoticesTheLossOfALongEnd`.

@@ -77,17 +77,19 @@ Result<> follow_releases(DeliveryStore& store, const ReleaseSelection& selection
   }
 }
 
-/// A cursor passes each release once, so with one it also prints those that may still be published.
+/// A cursor passes each release once, so with one it also prints those that may still be published. It then prints
+/// nothing and fails with Unavailable while the store does not tell whether one was resolved as lost.
 Result<> print_records(DeliveryStore& store, const ReleaseOptions& options, const std::vector<LedgerRecord>& records) {
   const bool has_cursor = options.cursor_path || options.should_follow;
   std::vector<std::string> lines(records.size());
   const BatchResults results = run_in_parallel(records.size(), [&](std::size_t index) -> Result<> {
     const Result<LoggedReleaseState> state = read_logged_release_state(store, records[index]);
-    if (!has_cursor) RETURN_IF_ERROR(state);
+    if (!has_cursor || (!state && state.error().code == ErrorCode::Unavailable)) RETURN_IF_ERROR(state);
     if (has_cursor ? state != LoggedReleaseState::Abandoned : state == LoggedReleaseState::Published)
       lines[index] = format_release(store, records[index], options.is_json);
     return {};
   });
+  if (has_cursor) RETURN_IF_ERROR(results.get_first_failure());
   for (const std::string& line : lines) fmt::print("{}", line);
   return results.get_first_failure();
 }
@@ -115,7 +117,13 @@ Result<> print_release_log(DeliveryStore& store, ReleaseOptions options) {
   for (std::string last_warning;;) {
     const auto releases = feed.read_releases();
     if (!options.should_follow) RETURN_IF_ERROR(releases);
-    if (releases) RETURN_IF_ERROR(print_records(store, options, *releases));
+    while (releases) {
+      const Result<> result = print_records(store, options, *releases);
+      if (result) break;
+      if (!options.should_follow) return result;
+      warn_about_retry(result, last_warning);
+      std::this_thread::sleep_for(ReleaseFeed::kPollInterval);
+    }
     warn_about_retry(releases.map([](const auto& /*records*/) {}), last_warning);
     if (std::fflush(stdout) != 0) return make_errno_error(ErrorCode::Io, "cannot write to standard output");
     std::string next_cursor = options.cursor_path ? feed.encode_cursor() : "";

@@ -7,7 +7,8 @@
 namespace crossflow {
 
 /// Fails with Corrupt if the history has a release of the selected tenants in the period that its open chain lacks.
-/// Finds nothing without the operator's access. Call it before the log is read, because a chain can be closed between.
+/// Also fails if a chain lacks the entry of its head record, which needs no operator's access, unless that entry
+/// precedes the period. Call it before the log is read, because a chain can be closed between.
 Result<> check_open_log_ends(const ReleaseOptions& options, WallTime start_time, WallTime end_time);
 
 }  // namespace crossflow

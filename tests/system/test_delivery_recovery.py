@@ -133,7 +133,7 @@ def test_listing_reports_lost_last_entries_once_their_chain_is_closed(site, list
     for path in sorted(site.directory.glob("store/.crossflow/log/*/*"))[-lost_count:]:
         path.unlink()
     chains_path = site.directory / "store/.crossflow/log-chains" / TENANT
-    [chain_name] = os.listdir(chains_path)
+    [chain_name] = [path.name for path in chains_path.glob("[0-9]*")]
     site.ground.start()
     wait_until(lambda: list(chains_path.glob(f"{chain_name}-*")))
     assert "LOST" in site.run_command("releases", "list", "--cursor", "cursor", exit_code=1).stderr
@@ -152,7 +152,7 @@ def test_adopted_store_that_lacked_its_last_log_entry_reports_no_loss(site):
     shutil.rmtree(site.directory / "store/.crossflow/identity")
     adopt_store(site)
     site.send_file("third")
-    wait_until(lambda: list(site.directory.glob("store/.crossflow/log-chains/*/*-[12]")))
+    wait_until(lambda: list(site.directory.glob("store/.crossflow/log-chains/*/[0-9]*-[12]")))
     command = [*DELIVER_COMMAND[:2], "list", *DELIVER_COMMAND[3:-2], "--since", "1h"]
     wait_until(lambda: subprocess.run(command, cwd=site.directory, capture_output=True).returncode != 4)
     assert set(site.run_releases("list", "--cursor", "cursor")) == {"first", "second", "third"}
@@ -171,7 +171,7 @@ def release_batch(site, file_count):
 
 def close_log_chain(site):
     site.ground.start()
-    wait_until(lambda: len(list(site.directory.glob("store/.crossflow/log-chains/*/*"))) > 1)
+    wait_until(lambda: len(list(site.directory.glob("store/.crossflow/log-chains/*/[0-9]*"))) > 1)
 
 
 def test_all_files_of_a_long_lost_end_are_delivered_without_their_ground_node(site):
@@ -231,7 +231,6 @@ def test_listing_reports_a_gap_once_and_then_a_lost_last_entry(site):
 
 
 @needs_other_users
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a tenant cannot read the history")
 def test_listing_of_a_tenant_reports_a_lost_last_entry_without_its_ground_node(site):
     remove_last_log_entry(site)
     subprocess.run(["chmod", "-R", "a+rX", site.directory / "store"], check=True)
@@ -241,7 +240,7 @@ def test_listing_of_a_tenant_reports_a_lost_last_entry_without_its_ground_node(s
     result = subprocess.run(command, cwd=site.directory, capture_output=True, text=True)
     if "first" not in result.stdout:
         pytest.fail(result.stderr)
-    assert result.returncode != 0 or "second" in result.stdout
+    assert result.returncode == 1 and "the end of the release log lacks" in result.stderr
 
 
 def test_checked_history_is_not_read_again_for_a_quiet_tenant(site):
@@ -261,7 +260,7 @@ def test_start_time_hides_no_file_whose_logged_time_is_damaged(site, arguments, 
     if damaged_part == "closing entry":
         site.ground.stop()
         site.ground.start()
-        wait_until(lambda: list(site.directory.glob("store/.crossflow/log-chains/*/*-3")))
+        wait_until(lambda: list(site.directory.glob("store/.crossflow/log-chains/*/[0-9]*-3")))
     paths = sorted(site.directory.glob("store/.crossflow/log/*/*"))
     path = paths[-1 if damaged_part == "closing entry" else 0]
     text = path.read_text()
@@ -538,7 +537,6 @@ def test_hung_removal_in_the_second_store_delays_no_file_of_the_first(fleet, mon
         process.wait()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="one thread handles the files of all stores")
 def test_retry_in_an_unresponsive_store_delays_no_file_of_another(fleet, request, monkeypatch):
     follow_unresponsive_store(fleet, request, monkeypatch, is_unresponsive_at_start=True, has_retry=True)
 

@@ -213,6 +213,7 @@ class BackendStore final : public DeliveryStore {
     }
     const bool is_unknown = entry && entry->publication.state == PublicationState::Unknown;
     if (is_unknown && !was_published.has_value()) return {};
+    if (is_unknown && *was_published) RETURN_IF_ERROR(ledger_.log_unresolved_release(entry->record));
     if (is_unknown) RETURN_IF_ERROR(backend_->resolve_publication(entry->publication.attempt, *was_published));
     if (is_unknown) RETURN_IF_ERROR(ledger_.finalize_entry(key));
     const std::lock_guard lock(mutex_);

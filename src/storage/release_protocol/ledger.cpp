@@ -6,6 +6,7 @@
 
 #include "storage/release_protocol/history_event.hpp"
 #include "storage/release_protocol/product_cancellation.hpp"
+#include "storage/release_protocol/unresolved_markers.hpp"
 
 namespace crossflow {
 namespace {
@@ -69,6 +70,12 @@ Result<std::optional<LedgerEntry>> Ledger::finalize_entry(const FileKey& key) {
     RETURN_IF_ERROR(log_->log_releases(std::array{&std::as_const(*record)}).get_first_failure());
   if (publication.has_staging_entry) std::ignore = backend_.remove_staging_entry(publication.attempt);
   return LedgerEntry{std::move(*record), std::move(publication)};
+}
+
+Result<> Ledger::log_unresolved_release(const LedgerRecord& record) {
+  if (!log_ || !log_->has_position(record)) return {};
+  RETURN_IF_ERROR(mark_unresolved(backend_, get_released_attempt(record)));
+  return log_->log_releases(std::array{&record}).get_first_failure();
 }
 
 Result<LedgerRecord> Ledger::finalize_winner(const LedgerRecord& proposal) {

@@ -33,6 +33,9 @@ class Ledger {
   Result<std::optional<LedgerRecord>> read_record(const FileKey& key);
   /// Syncs the record of `key`, if there is one, and advances its publication, which ends with its log entry.
   Result<std::optional<LedgerEntry>> finalize_entry(const FileKey& key);
+  /// Logs the unresolved release `record` before an operator makes it published, because no collector could find it
+  /// after a crash between the two. Readers omit it until then.
+  Result<> log_unresolved_release(const LedgerRecord& record);
   /// Offers each proposal, whose attempt must be ready for publication, and returns the finalized record that won its
   /// file ID. After Unavailable a proposal may still win later. The caller removes the staging entry of a winner.
   std::vector<Result<LedgerRecord>> commit_records(std::vector<LedgerProposal> proposals);

@@ -67,6 +67,25 @@ std::string get_log_end_key(const std::string& tenant, const HistoryChain& chain
   return fmt::format("{}-{}", get_log_chain_key(tenant, chain), number);
 }
 
+std::string get_log_head_key(const std::string& tenant, const HistoryChain& chain) {
+  return fmt::format("{}/{}/head-{}", kLogChainArea, tenant, get_chain_name(chain));
+}
+
+std::string encode_log_head(const LogHead& head) {
+  const std::string line =
+      fmt::format("{} {} {}\n", head.store_id, head.number, format_timestamp(head.latest_release_time));
+  return line + line;  // The second line shows damage.
+}
+
+Result<LogHead> read_log_head(StoreBackend& backend, const std::string& tenant, const HistoryChain& chain) {
+  ASSIGN_OR_RETURN(const auto text, backend.read_record(get_log_head_key(tenant, chain)));
+  std::string_view fields = text ? *text : std::string_view();
+  LogHead head;
+  if (!take_number(fields, ' ', head.store_id) || !take_number(fields, ' ', head.number)) return LogHead();
+  head.latest_release_time = parse_timestamp(std::string(take_field(fields, '\n'))).value_or(WallTime());
+  return text == encode_log_head(head) ? head : LogHead();
+}
+
 std::string get_chain_summary_key(const std::string& tenant, std::uint64_t number) {
   return fmt::format("{}/{}/summary-{}", kLogChainArea, tenant, number);
 }
@@ -169,7 +188,9 @@ Result<> ReleaseLogReader::read_chains(ReleaseLogPage& page) {
   if (!page.is_last) return result;
   ASSIGN_OR_RETURN(const auto chains, list_log_chains(backend_, tenant_));
   for (const auto& [chain, end_number] : chains) {
-    if (cursor_[chain] != end_number) unread_chains_.push_back(chain);
+    if (cursor_[chain] == end_number) continue;
+    unread_chains_.push_back(chain);
+    if (end_number) end_numbers_[chain] = *end_number;
   }
   std::ranges::reverse(unread_chains_);
   RETURN_IF_ERROR(read_unread_chains());
@@ -271,7 +292,8 @@ Result<> ReleaseLogReader::skip_early_releases(WallTime start_time) {
     };
     ASSIGN_OR_RETURN(const bool has_ended_early, entry.end_number ? is_early(*entry.end_number) : false);
     if (has_ended_early) {
-      cursor_[entry.chain] = *entry.end_number;
+      ASSIGN_OR_RETURN(const bool has_later_entries, is_closed_inside_gap(entry.chain, *entry.end_number));
+      cursor_[entry.chain] = *entry.end_number - (has_later_entries ? 1 : 0);  // A chain at its end is not read.
       continue;
     }
     ASSIGN_OR_RETURN(cursor_[entry.chain], find_last_number(0, is_early));
@@ -303,8 +325,15 @@ Result<bool> ReleaseLogReader::may_have_gap(const HistoryChain& chain, std::uint
   return false;
 }
 
+Result<bool> ReleaseLogReader::is_closed_inside_gap(const HistoryChain& chain, std::uint64_t end_number) {
+  ASSIGN_OR_RETURN(const LogHead head, read_log_head(backend_, tenant_, chain));
+  return head.number > 0 ? head.number > end_number : may_have_gap(chain, end_number);
+}
+
 Result<std::uint64_t> ReleaseLogReader::find_gap_end(const HistoryChain& chain, std::uint64_t number) {
-  ASSIGN_OR_RETURN(const bool needs_listing, may_have_gap(chain, number));
+  // The record of an end can precede its own entry, but not the one before.
+  const std::uint64_t known_number = std::max<std::uint64_t>(end_numbers_[chain], 1) - 1;
+  ASSIGN_OR_RETURN(const bool needs_listing, known_number > number ? true : may_have_gap(chain, number));
   if (needs_listing) {
     ASSIGN_OR_RETURN(const auto names, backend_.list_entries(fmt::format("{}/{}", kLogArea, tenant_)));
     for (std::string_view name : names) {
@@ -321,6 +350,7 @@ Result<std::uint64_t> ReleaseLogReader::find_gap_end(const HistoryChain& chain, 
       return listed_number;
     }
   }
+  if (known_number > number) return known_number;
   return checked_ends_[chain] = std::max<std::uint64_t>(number, 1);
 }
 

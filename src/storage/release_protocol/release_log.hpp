@@ -30,6 +30,19 @@ std::string get_log_chain_key(const std::string& tenant, const HistoryChain& cha
 /// readers need not poll the chain.
 std::string get_log_end_key(const std::string& tenant, const HistoryChain& chain, std::uint64_t number);
 
+/// The content of a chain's head record, which follows each entry with releases and precedes their receipts. It shows
+/// a tenant the loss of the last entries. It is a lower bound, because earlier versions do not write it.
+struct LogHead {
+  std::uint64_t store_id = 0;  ///< A backup can have a head record that is newer than its log.
+  std::uint64_t number = 0;    ///< Of an entry that has been durable.
+  WallTime latest_release_time;
+};
+
+std::string get_log_head_key(const std::string& tenant, const HistoryChain& chain);
+std::string encode_log_head(const LogHead& head);
+/// The result has the number 0 if the record is absent or damaged.
+Result<LogHead> read_log_head(StoreBackend& backend, const std::string& tenant, const HistoryChain& chain);
+
 /// Chain summary N is an immutable record of the ends of at least N * kChainSummaryInterval closed chains, so that a
 /// cursor need not list them.
 inline constexpr std::size_t kChainSummaryInterval = 64;
@@ -107,6 +120,8 @@ class ReleaseLogReader {
   Result<> read_chain(const HistoryChain& chain, std::optional<ParallelLoop>& threads, ReleaseLogPage& page);
   /// Decides with a few reads whether to list all entries.
   Result<bool> may_have_gap(const HistoryChain& chain, std::uint64_t number);
+  /// Returns whether the chain has entries after its closing entry `end_number`, which then has taken a lost number.
+  Result<bool> is_closed_inside_gap(const HistoryChain& chain, std::uint64_t end_number);
   /// Returns the last of the lost entries that directly follow `number`, or `number` if the chain ends there.
   Result<std::uint64_t> find_gap_end(const HistoryChain& chain, std::uint64_t number);
 
@@ -118,6 +133,7 @@ class ReleaseLogReader {
   const std::size_t thread_count_;
   std::vector<HistoryChain> unread_chains_;  // The rest of the latest listing, in reverse order.
   HistoryHeads checked_ends_;                // Where find_gap_end() has found no gap.
+  HistoryHeads end_numbers_;                 // Of the closed chains among those that were read.
   std::optional<HistoryHeads> max_heads_;
   HoldPeriod hold_period_;
   std::map<HistoryChain, WallTime> held_times_;  // A release time of the next entry.

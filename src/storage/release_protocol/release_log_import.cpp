@@ -9,6 +9,21 @@ namespace {
 constexpr int kStepPageCount = 64;
 constexpr std::size_t kStepFileCount = 4096;
 
+/// A backup of a running store can have head records that are newer than its log, and than its ledger.
+Result<> remove_heads_without_entries(StoreBackend& backend, const std::string& tenant) {
+  ASSIGN_OR_RETURN(const auto chains, list_log_chains(backend, tenant));
+  for (const auto& [chain, end_number] : chains) {
+    ASSIGN_OR_RETURN(const LogHead head, end_number ? LogHead() : read_log_head(backend, tenant, chain));
+    ASSIGN_OR_RETURN(const bool has_entry,
+                     head.number == 0 ? true : backend.has_entry(get_log_key(tenant, chain, head.number)));
+    if (has_entry) continue;
+    const std::string key = get_log_head_key(tenant, chain);
+    RETURN_IF_ERROR(backend.remove_record(key));
+    RETURN_IF_ERROR(backend.sync_records(get_parent_path(key)));
+  }
+  return {};
+}
+
 }  // namespace
 
 Result<> ReleaseLogImport::start_import(std::uint64_t store_id, const std::string& copy_id, NodeId node,
@@ -43,6 +58,7 @@ Result<> ReleaseLogImport::advance_import() {
 
 Result<bool> ReleaseLogImport::advance_tenant(const std::string& tenant) {
   if (!reader_) {
+    if (is_new_copy_) RETURN_IF_ERROR(remove_heads_without_entries(backend_, tenant));
     ASSIGN_OR_RETURN(const auto file_ids, store_.list_file_ids(tenant));
     RETURN_IF_ERROR(backend_.sync_records(fmt::format("{}/{}", kLedgerArea, tenant)));
     unlogged_ids_ = {file_ids.begin(), file_ids.end()};

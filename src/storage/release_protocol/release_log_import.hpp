@@ -18,8 +18,8 @@ class ReleaseLogImport {
   Result<> start_import(std::uint64_t store_id, const std::string& copy_id, NodeId node, bool has_earlier_session);
   /// Makes a bounded number of reads.
   Result<> advance_import();
-  /// Returns whether the log may lack releases that this import will add. Any thread may call it.
-  [[nodiscard]] bool is_running() const { return is_running_; }
+  /// Returns whether this import will add each release that its own chain lacks. Any thread may call it.
+  [[nodiscard]] bool is_completing_chains() const { return is_running_ && is_new_copy_; }
 
  private:
   /// Returns whether the tenant is complete.

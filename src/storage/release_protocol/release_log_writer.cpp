@@ -42,8 +42,8 @@ Result<> write_chain_summaries(StoreBackend& backend, const std::string& tenant,
 
 class ReleaseLogWriter::ChainWriter {
  public:
-  ChainWriter(StoreBackend& backend, std::string tenant, const HistoryChain& chain, bool is_own)
-      : backend_(backend), tenant_(std::move(tenant)), chain_(chain), is_own_(is_own) {}
+  ChainWriter(StoreBackend& backend, std::uint64_t store_id, std::string tenant, const HistoryChain& chain, bool is_own)
+      : backend_(backend), store_id_(store_id), tenant_(std::move(tenant)), chain_(chain), is_own_(is_own) {}
 
   Result<> append_items(std::span<const LogItem> items) {
     return groups_.commit_items(items, std::bind_front(&ChainWriter::write_group, this));
@@ -84,12 +84,24 @@ class ReleaseLogWriter::ChainWriter {
   Result<> write_group(std::vector<LogItem> items) {
     while (true) {
       std::erase_if(items, [&](const LogItem& item) { return cached_hashes_.contains(item.line_hash); });
-      if (items.empty()) return {};
+      if (items.empty()) return record_head();
       const std::uint64_t entry_count = std::ranges::min_element(items, {}, &LogItem::entry_count)->entry_count;
       if (entry_count + cached_entries_.size() < head_ || entry_count > head_ + 1) seek_entry(entry_count);
       RETURN_IF_ERROR(advance_head(items));
       for (LogItem& item : items) item.entry_count = std::max(item.entry_count, head_);
     }
+  }
+
+  Result<> record_head() {
+    if (head_ <= recorded_head_) return {};
+    // A repeated receipt reads only up to the entry of its file.
+    ASSIGN_OR_RETURN(const LogHead head, is_own_ ? LogHead() : read_log_head(backend_, tenant_, chain_));
+    if (head.number < head_) {
+      const std::string text = encode_log_head({store_id_, head_, latest_release_time_});
+      RETURN_IF_ERROR(backend_.replace_record(get_log_head_key(tenant_, chain_), text));
+    }
+    recorded_head_ = head_;
+    return {};
   }
 
   /// Makes `number` the next entry to read, because its successor needs its latest release time.
@@ -157,6 +169,7 @@ class ReleaseLogWriter::ChainWriter {
   }
 
   StoreBackend& backend_;
+  const std::uint64_t store_id_;
   const std::string tenant_;
   const HistoryChain chain_;
   const bool is_own_;
@@ -164,6 +177,7 @@ class ReleaseLogWriter::ChainWriter {
   std::atomic<std::uint64_t> open_entry_count_ = 0;
   GroupCommit<LogItem> groups_;  // Guards the members below.
   std::uint64_t head_ = 0;
+  std::uint64_t recorded_head_ = 0;  // The head record has had at least this number.
   WallTime latest_release_time_;
   std::deque<std::vector<Digest>> cached_entries_;  // The hashes of the lines of the entries up to head_.
   std::set<Digest> cached_hashes_;
@@ -175,7 +189,7 @@ LogPosition ReleaseLogWriter::get_position(const std::string& tenant) {
   if (!writer || writer->is_closed()) {
     HistoryChain chain = own_chain_;
     if (writer) chain.nonce = writer->get_chain().nonce + 1;
-    writer = std::make_shared<ChainWriter>(backend_, tenant, chain, /*is_own=*/true);
+    writer = std::make_shared<ChainWriter>(backend_, store_id_, tenant, chain, /*is_own=*/true);
   }
   return {store_id_, writer->get_chain(), writer->get_open_entry_count()};
 }
@@ -187,7 +201,7 @@ auto ReleaseLogWriter::get_chain_writer(const std::string& tenant, const History
     return own->second;
   if (other_writers_.size() > kMaxOtherWriterCount) other_writers_.clear();
   std::shared_ptr<ChainWriter>& writer = other_writers_[{tenant, chain}];
-  if (!writer) writer = std::make_shared<ChainWriter>(backend_, tenant, chain, /*is_own=*/false);
+  if (!writer) writer = std::make_shared<ChainWriter>(backend_, store_id_, tenant, chain, /*is_own=*/false);
   return writer;
 }
 
@@ -223,11 +237,22 @@ Result<> ReleaseLogWriter::close_earlier_chains(const LostLogEndFinder& find_los
     ASSIGN_OR_RETURN(const auto chains, list_log_chains(backend_, tenant));
     HistoryHeads ends;
     for (const auto& [chain, end_number] : chains) {
-      if (end_number) ends[chain] = *end_number;
-      if (!end_number && chain.node == own_chain_.node && chain.start_time_ms < own_chain_.start_time_ms &&
+      if (end_number) {
+        ends[chain] = *end_number;
+        continue;
+      }
+      ASSIGN_OR_RETURN(const LogHead head, read_log_head(backend_, tenant, chain));
+      // A tenant cannot tell that the store was adopted since, and that the import chain has the lost releases.
+      if (head.number > 0 && head.store_id != store_id_)
+        RETURN_IF_ERROR(backend_.remove_record(get_log_head_key(tenant, chain)));
+      if (chain.node == own_chain_.node && chain.start_time_ms < own_chain_.start_time_ms &&
           chain != get_import_chain()) {
-        ASSIGN_OR_RETURN(const LostLogEnd lost_end, find_lost_end ? find_lost_end(tenant, chain) : LostLogEnd());
-        RETURN_IF_ERROR(ChainWriter(backend_, tenant, chain, /*is_own=*/false).close_chain(lost_end));
+        ASSIGN_OR_RETURN(LostLogEnd lost_end, find_lost_end ? find_lost_end(tenant, chain) : LostLogEnd());
+        if (head.store_id == store_id_ && !lost_end.is_imported) {
+          lost_end.last_number = std::max(lost_end.last_number, head.number);
+          lost_end.latest_release_time = std::max(lost_end.latest_release_time, head.latest_release_time);
+        }
+        RETURN_IF_ERROR(ChainWriter(backend_, store_id_, tenant, chain, /*is_own=*/false).close_chain(lost_end));
       }
     }
     RETURN_IF_ERROR(write_chain_summaries(backend_, tenant, ends));

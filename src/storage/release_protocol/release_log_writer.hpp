@@ -14,6 +14,7 @@ struct LostLogEnd {
   WallTime latest_release_time;
   std::uint64_t release_count = 0;  ///< No more entries than this are lost.
   std::uint64_t min_head = 0;       ///< An entry that exists, or 0. A search from the start can end at a gap before it.
+  bool is_imported = false;         ///< An import adds the lost releases, so the head record shows no loss.
 };
 using LostLogEndFinder = std::function<Result<LostLogEnd>(const std::string& tenant, const HistoryChain& chain)>;
 

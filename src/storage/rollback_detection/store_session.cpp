@@ -241,11 +241,11 @@ Result<std::size_t> StoreSession::collect_staging(WallTime now) {
   ASSIGN_OR_RETURN(const std::size_t collected_count, store_->collect_staging(now));
   LogEndCheck check(backend_);
   const auto find_lost_end = [&](const std::string& tenant, const HistoryChain& chain) -> Result<LostLogEnd> {
-    const bool is_importing = log_import_.is_running();
+    const bool is_importing = log_import_.is_completing_chains();
     ASSIGN_OR_RETURN(const UnloggedReleases unlogged, check.find_unlogged_releases(tenant, chain));
-    LostLogEnd lost_end{.min_head = unlogged.head};
+    LostLogEnd lost_end{.min_head = unlogged.head, .is_imported = is_importing};
     for (const LedgerRecord& record : unlogged.releases) {
-      if (is_importing || !log_->has_position(record)) continue;  // The import chain lists it.
+      if (is_importing || !log_->has_position(record)) continue;  // The import lists it.
       lost_end = {std::max(lost_end.last_number, record.log_position->entry_count + 1), !unlogged.has_gap,
                   std::max(lost_end.latest_release_time, record.release->release_time), lost_end.release_count + 1,
                   unlogged.head};

@@ -141,6 +141,134 @@ TEST_F(ReleaseLogTest, MarkerOfAnEarlierReleaseHidesNoLaterOneFromAStartTime) {
   EXPECT_EQ(read_page(time + 2s).releases.size(), 1U);
 }
 
+TEST_F(ReleaseLogTest, EveryCursorNoticesALostEndAfterACrashBetweenItsMarkers) {
+  write_chain(1, 6);
+  for (const int number : {4, 5, 6}) require_value(backend_->remove_record(get_log_key("acme", {1, 1, 0}, number)));
+  require_value(backend_->create_record(get_log_key("acme", {1, 1, 0}, 4), "2030-01-01T00:00:00Z lost\n"));
+  write_chain(2, 0);
+  cursor_ = {{{1, 1, 0}, 5}};
+  EXPECT_FALSE(read_page().losses.empty());
+}
+
+TEST_F(ReleaseLogTest, ReportsTheLostEndOfAClosedChain) {
+  write_chain(1, 3);
+  write_chain(2, 0);
+  require_value(backend_->remove_record(get_log_key("acme", {1, 1, 0}, 4)));
+  EXPECT_TRUE(read_page().losses.empty());  // The closing entry has no release.
+  require_value(backend_->remove_record(get_log_key("acme", {1, 1, 0}, 3)));
+  cursor_.clear();
+  EXPECT_EQ(read_page().losses.size(), 1U);
+  EXPECT_TRUE(read_page().losses.empty());
+}
+
+TEST_F(ReleaseLogTest, StartTimeOmitsNoReleaseAfterAClosingEntryInsideAGap) {
+  write_chain(1, 10);
+  const HistoryChain chain{1, 1, 0};
+  // An earlier version closes the chain like this after the loss of two entries.
+  require_value(backend_->remove_record(get_log_key("acme", chain, 4)));
+  require_value(backend_->replace_record(get_log_key("acme", chain, 3), encode_release_log_entry(kStartTime + 1s, "")));
+  require_value(backend_->replace_record(get_log_end_key("acme", chain, 3), "\n"));
+  for (const bool has_head_record : {true, false}) {
+    if (!has_head_record) require_value(backend_->remove_record(get_log_head_key("acme", chain)));
+    cursor_.clear();
+    EXPECT_EQ(read_page(kStartTime + 4s).releases.size(), 6U) << has_head_record;
+  }
+}
+
+TEST_F(ReleaseLogTest, RepeatedReleaseCompletesTheHeadRecordAndNeverLowersIt) {
+  const HistoryChain chain{.node = 1};
+  ReleaseLogWriter writer(*backend_, 1, chain);
+  std::vector<LedgerRecord> records;
+  for (int count = 0; count < 2; ++count) log_release(writer, records.emplace_back(make_release(writer)));
+  require_value(backend_->remove_record(get_log_head_key("acme", chain)));
+  for (const std::size_t index : {1, 0}) {
+    ReleaseLogWriter other_writer(*backend_, 1, {.node = 2});
+    log_release(other_writer, records[index]);
+    EXPECT_EQ(require_value(read_log_head(*backend_, "acme", chain)).number, 2U);
+  }
+}
+
+TEST_F(ReleaseLogTest, HeadRecordMarksNoLossIfItIsDamagedOrFromBeforeAnAdoption) {
+  write_chain(1, 3);
+  const std::string key = get_log_head_key("acme", {1, 1, 0});
+  require_value(backend_->replace_record(key, encode_log_head({1, 3, kStartTime}).replace(2, 1, "7")));
+  write_chain(2, 3);
+  require_value(backend_->replace_record(get_log_head_key("acme", {1, 2, 0}), encode_log_head({9, 7, kStartTime})));
+  write_chain(3, 0);
+  EXPECT_TRUE(read_page().losses.empty());
+  EXPECT_EQ(backend_->has_entry(get_log_head_key("acme", {1, 2, 0})), false);
+}
+
+TEST_F(ReleaseLogTest, CrashDuringTheResolutionOfAConflictingFileCausesNoLossReport) {
+  auto process = disk_.mount_file_system();
+  const auto fail_at_path = [&](const std::string& operation_prefix, const std::string& path_part) {
+    process->set_operation_hook([=](std::string_view operation, const std::string& path) {
+      return path.ends_with(path_part) && operation.starts_with(operation_prefix)
+                 ? make_error(ErrorCode::Io, "injected error")
+                 : Result<>();
+    });
+  };
+  {
+    GuardedStore store(make_directory_location(*process, "other"), {}, {.seed = 1}, /*node=*/1);
+    require_value(SampleFile({"acme", "first"}, 3, 10).deliver_file(store));
+    require_value(store.check_store());  // Completes the import.
+    fail_at_path("sync_directory", "other/acme");
+    ASSERT_FALSE(file_.deliver_file(store));
+    process->set_operation_hook({});
+    for (const std::string path : {"acme/scene", ".crossflow/staging/acme", ".crossflow/publishing/acme"})
+      require_value(remove_tree(*file_system_, "other/" + path));
+    // The history now lists the unpublished file.
+    ASSERT_TRUE(require_value(SampleFile(file_.key.file, 2, 10).deliver_file(store)).lacks_publication);
+    fail_at_path("", "-000000000002");
+    const std::string result = describe_result(store.resolve_publication(file_.key.file, /*was_published=*/true));
+    ASSERT_NE(result.find("injected error"), std::string::npos) << result;
+  }
+  GuardedStore store(make_directory_location(*file_system_, "other"), {}, {.seed = 2}, /*node=*/1);
+  require_value(store.collect_staging(kStartTime));
+  std::ignore = store.resolve_publication(file_.key.file, /*was_published=*/true);
+  require_value(file_.deliver_file(store));
+  backend_ = require_value(open_directory_backend(*file_system_, "other", {}));
+  const ReleaseLogPage page = read_page();
+  EXPECT_EQ(page.releases.size(), 2U);
+  EXPECT_TRUE(page.losses.empty());
+}
+
+TEST_F(ReleaseLogTest, RunningImportPreventsALossReportOnlyIfItListsTheRelease) {
+  for (const auto& [is_new_copy, imports_first] : {std::pair{true, false}, {true, true}, {false, false}}) {
+    const TemporaryDirectory directory;  // A simulated disk has no copy ID.
+    std::string root = directory.get_path() + "/original";
+    std::filesystem::create_directory(root);
+    {
+      GuardedStore store(make_directory_location(get_posix_file_system(), root), {}, {.seed = 1}, /*node=*/1);
+      for (const char* file_id : {"a", "b", "c"})
+        require_value(SampleFile({"acme", file_id}, 2, 10).deliver_file(store));
+      require_value(store.check_store());
+    }
+    if (is_new_copy) {
+      root = directory.get_path() + "/copy";
+      std::filesystem::copy(directory.get_path() + "/original", root, std::filesystem::copy_options::recursive);
+    }
+    backend_ = require_value(open_directory_backend(get_posix_file_system(), root, {}));
+    for (int count = 0; count < 2; ++count)
+      require_value(backend_->remove_record("log/acme/" + require_value(backend_->list_entries("log/acme")).back()));
+    const HistoryChain chain = require_value(list_log_chains(*backend_, "acme")).at(0).chain;
+    LogHead head = require_value(read_log_head(*backend_, "acme", chain));
+    head.number += is_new_copy ? 2 : 0;  // A backup can have it from a later time than the ledger.
+    require_value(backend_->replace_record(get_log_head_key("acme", chain), encode_log_head(head)));
+    for (const std::string& name : require_value(backend_->list_entries("log-chains"))) {
+      if (name.starts_with(".imported")) require_value(backend_->remove_record("log-chains/" + name));
+    }
+    GuardedStore store(make_directory_location(get_posix_file_system(), root), {}, {.seed = 2}, /*node=*/1);
+    if (imports_first) require_value(store.check_store());
+    require_value(store.collect_staging(kStartTime));
+    require_value(store.check_store());
+    cursor_.clear();
+    const ReleaseLogPage page = read_page();
+    EXPECT_EQ(page.releases.size(), is_new_copy ? 3U : 1U) << is_new_copy << imports_first;
+    EXPECT_EQ(page.losses.empty(), is_new_copy) << is_new_copy << imports_first;
+  }
+}
+
 TEST_F(ReleaseLogTest, UnreadableEntryStopsOnlyItsChain) {
   write_chain(1, 3);
   write_chain(2, 4);

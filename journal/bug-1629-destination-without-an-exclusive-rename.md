@@ -1,0 +1,9 @@
+# A destination on exFAT through FUSE gets no files (open)
+
+- **Found by:** the engineer of delivery, a model.
+- **Symptom:** each publication fails with a warning, and the files stay in the store.
+- **Cause:** the volume has neither hard links nor `RENAME_NOREPLACE`.
+- **Why it is open:** two calls remain that create a name. `rename` replaces a file that the tenant has created since the last check, and `open` with `O_EXCL`
+  shows an empty file. Each breaks a promise, so the refusal stays.
+- **Cost:** none.
+- **Test:** `test_volume_without_hard_links_and_exclusive_renames_gets_its_files`, which injects those errors, is expected to fail.
