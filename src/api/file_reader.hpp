@@ -75,6 +75,7 @@ class FileReader final : public ContentReader {
   [[nodiscard]] bool has_changed() const { return version_ && FileVersion::from_status(read_status()) != *version_; }
   [[nodiscard]] bool is_at_end() const { return version_ && offset_ == version_->size; }
   [[nodiscard]] std::uint64_t get_offset() const { return offset_; }
+  void close_descriptor() { descriptor_ = FileDescriptor(); }
   /// Restarts at the first byte. Returns false for a stream that has been read.
   bool rewind_contents();
   /// Makes the last read compare the whole file with what was read, because a write through a shared mapping need not

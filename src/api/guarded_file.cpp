@@ -4,6 +4,7 @@
 #include <poll.h>
 
 #include <cstdio>
+#include <thread>
 
 #include "api/file_identity.hpp"
 #include "crypto/secure_random.hpp"
@@ -23,6 +24,15 @@ tl::unexpected<Error> make_removal_error(const std::string& path) {
                           path);
 }
 
+/// NFS and libfuse delete a file shortly after its last close. If another process has it open, the directory stays for
+/// the next scan or command.
+void remove_subdirectory(int directory, const std::string& name) {
+  constexpr Duration kMaxDelay = 64ms;
+  for (Duration delay = 1ms;
+       unlinkat(directory, name.c_str(), AT_REMOVEDIR) != 0 && errno == ENOTEMPTY && delay <= kMaxDelay; delay *= 2)
+    std::this_thread::sleep_for(delay);
+}
+
 Result<> set_owner_and_mode(const FileReader& file, uid_t user_id, mode_t mode) {
   if (fchown(file.get_descriptor(), user_id, static_cast<gid_t>(-1)) != 0 || fchmod(file.get_descriptor(), mode) != 0)
     return make_errno_error(ErrorCode::Io, "cannot change the owner and mode of {}", file.get_path());
@@ -31,10 +41,24 @@ Result<> set_owner_and_mode(const FileReader& file, uid_t user_id, mode_t mode) 
 
 }  // namespace
 
+bool is_removal_directory(std::string_view path) {
+  return path.substr(path.rfind('/') + 1).starts_with(kRemovalPrefix);
+}
+
+bool is_deleted_file(std::string_view path) {
+  const std::string_view name = path.substr(path.rfind('/') + 1);
+  const auto has_form = [&](std::string_view prefix, std::size_t digit_count) {
+    return name.starts_with(prefix) && name.size() == prefix.size() + digit_count &&
+           name.find_first_not_of("0123456789abcdef", prefix.size()) == std::string_view::npos;
+  };
+  return has_form(".nfs", 24) || has_form(".fuse_hidden", 16);
+}
+
 std::optional<std::string> find_path_before_removal(std::string_view path) {
+  if (is_deleted_file(path)) return std::nullopt;
   const std::filesystem::path directory = std::filesystem::path(path).parent_path();
   const std::string name = std::filesystem::path(path).filename();
-  if (directory.filename().string().starts_with(kRemovalPrefix)) return directory.parent_path() / name;
+  if (is_removal_directory(directory.native())) return directory.parent_path() / name;
   if (name.starts_with(kRemovalPrefix)) return directory / name.substr(kRemovalPrefix.size());
   return std::nullopt;
 }
@@ -117,10 +141,11 @@ Result<> GuardedFile::remove_through_subdirectory(int directory, const std::stri
   Result<> result;
   if (renameat(directory, name.c_str(), directory, private_name.c_str()) == 0) {
     result = unlink_private_entry(directory, private_name, name);
-  } else if (errno != ENOENT) {
+    if (result) reader_.close_descriptor();
+  } else if (errno != ENOENT || has_original_path()) {  // A scan can have removed the subdirectory.
     result = make_removal_error(reader_.get_path());
   }
-  unlinkat(directory, subdirectory.c_str(), AT_REMOVEDIR);
+  remove_subdirectory(directory, subdirectory);
   return result;
 }
 

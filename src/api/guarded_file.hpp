@@ -15,6 +15,11 @@ inline constexpr std::string_view kRemovalPrefix = ".crossflow-removing.";
 /// Returns the original path of the regular file `path`, if an interrupted removal has left it there.
 std::optional<std::string> find_path_before_removal(std::string_view path);
 
+/// Returns true if the last component of the directory `path` has kRemovalPrefix.
+bool is_removal_directory(std::string_view path);
+/// Returns true for the name under which NFS or libfuse keeps a deleted file while it is open.
+bool is_deleted_file(std::string_view path);
+
 class GuardedFile final : public ContentReader {
  public:
   /// `reader` must have a regular file. `detect_writer` is asked at each check if the kernel grants no lease. Without
@@ -31,7 +36,7 @@ class GuardedFile final : public ContentReader {
   /// Fails if the directory's permissions will make remove_file() fail.
   [[nodiscard]] Result<> check_removable() const;
   /// Removes the file's name, unless it now belongs to another file or check_finished() fails. Fails with Conflict
-  /// also if a full volume prevents the rename that precedes the removal.
+  /// also if a full volume prevents the rename that precedes the removal. It can close the reader.
   [[nodiscard]] Result<> remove_file();
   /// As remove_file(), but durably renames the file to `new_path`, and fails with NotFound if its name is gone.
   /// Afterwards, only this process's user can open it.

@@ -107,8 +107,12 @@ class SendCommand {
       if (!inputs.errors.empty())
         return make_error(ErrorCode::InvalidArgument, "the product is incomplete, so nothing is sent");
     }
-    for (const std::string& directory : inputs.empty_directories)
+    for (const std::string& directory : inputs.empty_directories) {
+      if (options_.removes_files && is_removal_directory(directory) && rmdir(directory.c_str()) == 0) continue;
       print_notice(fmt::format("warning: the empty directory {} is not sent; only files are", directory));
+    }
+    for (const std::string& path : inputs.deleted_files)
+      print_notice(fmt::format("warning: {} is not sent; it is a deleted file that is still open", path));
     if (inputs.files.empty()) {
       if (inputs.errors.empty()) print_notice("no files to send");
       if (!options_.waits || !options_.product_id) return {};

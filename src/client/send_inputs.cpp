@@ -35,7 +35,9 @@ void add_directory(SendInputs& inputs, const fs::path& directory, const fs::path
   std::ranges::sort(entries);
   for (const fs::directory_entry& entry : entries) {
     const fs::path name = name_prefix / entry.path().filename();
-    if (entry.is_symlink(error)) {
+    if (is_deleted_file(name.native())) {
+      inputs.deleted_files.push_back(entry.path());
+    } else if (entry.is_symlink(error)) {
       add_error(inputs, entry, "symbolic links inside a directory are not followed");
     } else if (entry.is_directory(error)) {
       add_directory(inputs, entry, name);

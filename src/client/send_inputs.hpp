@@ -21,6 +21,7 @@ struct SendInputs {
   std::vector<SendInput> files;
   std::vector<Error> errors;  ///< One for each entry that cannot be sent.
   std::vector<std::string> empty_directories;
+  std::vector<std::string> deleted_files;
 };
 
 /// A file is named by its last component, and a file in a directory by its path from that directory's parent. Symbolic

@@ -1,7 +1,7 @@
 """Submits the descriptor of a FUSE file whose reads or closes get no answer. Run it in its own mount namespace.
 
-Usage: stalled_fuse_client.py MOUNT_POINT SOCKET read|close. It prints a line at the node's first such request, or
-if the node refuses to read the file, and then waits to be killed.
+Usage: stalled_fuse_client.py MOUNT_POINT SOCKET read|close|overlay. It prints a line at the node's first such request,
+or if the node refuses to read the file, and then waits to be killed. `overlay` stalls a read through an overlayfs.
 """
 
 import ctypes
@@ -46,10 +46,16 @@ def main(mount_point: str, socket_path: str, operation: str) -> None:
     options = f"fd={device},rootmode=40000,user_id={os.geteuid()},group_id={os.getegid()}"
     if ctypes.CDLL(None).mount(b"stalled", mount_point.encode(), b"fuse", 0, options.encode()) != 0:
         sys.exit("cannot mount a FUSE file system")
-    stalled_opcode = FUSE_READ if operation == "read" else FUSE_FLUSH
+    stalled_opcode = FUSE_FLUSH if operation == "close" else FUSE_READ
     has_stalled = threading.Event()
     threading.Thread(target=serve_requests, args=[device, stalled_opcode, has_stalled], daemon=True).start()
-    if operation == "read":
+    if operation == "overlay":
+        lower_path, mount_point = mount_point, f"{mount_point}-overlay"
+        os.mkdir(mount_point)
+        options = f"lowerdir={mount_point}:{lower_path}"
+        if ctypes.CDLL(None).mount(b"overlay", mount_point.encode(), b"overlay", 0, options.encode()) != 0:
+            sys.exit("cannot mount an overlayfs")
+    if operation != "close":
         # After ENOSYS for this close, the kernel sends no further FUSE_FLUSH, whose wait not even SIGKILL would end.
         os.close(os.open(f"{mount_point}/scene", os.O_RDONLY))
     with socket.socket(socket.AF_UNIX) as connection:
@@ -59,7 +65,7 @@ def main(mount_point: str, socket_path: str, operation: str) -> None:
         descriptor = os.open(f"{mount_point}/scene", os.O_RDONLY)
         socket.send_fds(connection, [header.encode()], [descriptor])
         os.close(descriptor)  # During this process's exit, no thread would answer the close.
-        if operation == "read":
+        if operation != "close":
             threading.Thread(target=lambda: connection.recv(1) and has_stalled.set(), daemon=True).start()
         has_stalled.wait()
         print("stalled", flush=True)

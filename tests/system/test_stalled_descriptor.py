@@ -12,7 +12,9 @@ from unix_users import needs_mounts
 
 @needs_mounts
 @pytest.mark.parametrize("operation", ["read", pytest.param("close", marks=pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="no signal ends the wait for a FUSE server's answer to a close"))])
+    strict=True, raises=AssertionError, reason="no signal ends the wait for a FUSE server's answer to a close")),
+    pytest.param("overlay", marks=pytest.mark.xfail(
+        strict=True, raises=AssertionError, reason="an overlayfs hides the type of its layers"))])
 def test_node_stops_while_an_attached_file_does_not_answer(fleet, operation):
     source, mount_point = fleet.add_node("source", "satellite"), fleet.directory / "stalled"
     source.start()

@@ -43,6 +43,7 @@ void Declarations::sweep_fingerprints() { log_index_error(index_.sweep_fingerpri
 MarkerCoverage Declarations::find_marker_coverage(const std::string& name, const struct stat& status,
                                                   const MarkerFilter& is_earlier_marker) {
   const Duration change_time = to_duration(status.st_ctim);
+  const std::optional<FileTimes> times = status.st_ctim.tv_nsec == 0 ? read_file_times(settings_, name) : std::nullopt;
   const auto compare_marker = [&](const std::string& marker_name) {
     const std::optional<Duration> marker_time = find_write_time(settings_, marker_name);
     const std::optional<struct stat> marker = marker_time ? read_entry_status(settings_, marker_name) : std::nullopt;
@@ -51,6 +52,11 @@ MarkerCoverage Declarations::find_marker_coverage(const std::string& name, const
         (has_fingerprint(compute_order_key(*marker, status)) ||
          has_fingerprint(compute_legacy_order_key(marker_name, name, status)) || is_earlier_marker(marker_name)))
       return MarkerCoverage::None;
+    // Only the birth time orders such a file, and that of a new marker is as precise.
+    if (times && times->is_backdated &&
+        times->birth_time >
+            std::max(marker_time, read_file_times(settings_, marker_name).value_or(FileTimes()).birth_time))
+      return times->change_time > marker_time ? MarkerCoverage::None : MarkerCoverage::Ambiguous;
     // A file that is also ahead of the clock has its timestamps from before the step.
     const bool has_same_clock = !is_future_marker(marker_name, *marker) || is_future_time(change_time);
     if (has_same_clock && marker_time >= change_time) return MarkerCoverage::Complete;

@@ -9,6 +9,13 @@
 namespace crossflow {
 namespace {
 
+constexpr Duration kFatResolution = 2s;
+
+/// Since Linux 5.19, FAT has one timestamp for both.
+bool may_be_fat_times(Duration modification_time, Duration change_time) {
+  return modification_time == change_time && change_time % kFatResolution == 0s;
+}
+
 Duration convert_timestamp(const statx_timestamp& time) { return to_duration(timespec{time.tv_sec, time.tv_nsec}); }
 
 Result<FileDescriptor> open_parent_directory(const WatchSettings& settings, std::string_view name) {
@@ -49,7 +56,23 @@ std::optional<FileTimes> read_file_times(const std::string& path) {
   FileTimes times{std::nullopt, convert_timestamp(status.stx_mtime), convert_timestamp(status.stx_ctime),
                   convert_timestamp(status.stx_atime)};
   if ((status.stx_mask & STATX_BTIME) != 0) times.birth_time = convert_timestamp(status.stx_btime);
+  const Duration birth_time = times.birth_time.value_or(times.change_time);
+  // A birth that is ahead of the clock precedes a backward step.
+  times.is_backdated = may_be_fat_times(times.modification_time, times.change_time) &&
+                       birth_time >= times.change_time + kFatResolution &&
+                       birth_time <= std::chrono::system_clock::now().time_since_epoch() + kMaxClockSkew;
+  if (times.is_backdated) times.change_time = birth_time - birth_time % kFatResolution;
   return times;
+}
+
+std::optional<Digest> compute_stable_fingerprint(const WatchSettings& settings, const std::string& name,
+                                                 const struct stat& status) {
+  if (!may_be_fat_times(to_duration(status.st_mtim), to_duration(status.st_ctim))) return std::nullopt;
+  const std::optional<FileTimes> times = read_file_times(settings, name);
+  if (!times || !times->birth_time) return std::nullopt;
+  struct stat stable_status = status;
+  stable_status.st_ino = 0;
+  return compute_fingerprint(fmt::format("/born at {} /{}", times->birth_time->count(), name), stable_status);
 }
 
 bool remove_empty_directory(const WatchSettings& settings, const std::string& name) {
@@ -62,6 +85,7 @@ bool is_ignored(const WatchSettings& settings, std::string_view name) {
 }
 
 bool is_ignored_directory(const WatchSettings& settings, std::string_view name) {
+  if (is_deleted_file(name)) return true;
   return !find_path_before_removal(name) && matches_ignore_patterns(settings, name);
 }
 

@@ -3,6 +3,7 @@
 
 #include <sys/stat.h>
 
+#include "daemon/watch/file_ids.hpp"
 #include "daemon/watch/watch_settings.hpp"
 
 namespace crossflow {
@@ -15,6 +16,9 @@ struct FileTimes {
   Duration modification_time;
   Duration change_time;
   Duration access_time;
+  /// The volume reports the modification time as the change time, as FAT does, and a producer has set it to before the
+  /// birth. change_time is then the birth time, rounded down as a write's time is.
+  bool is_backdated = false;
 };
 
 /// Follows no symbolic link, in any component.
@@ -24,10 +28,15 @@ std::optional<struct stat> read_entry_status(const WatchSettings& settings, cons
 std::optional<FileTimes> read_file_times(const WatchSettings& settings, const std::string& name);
 std::optional<FileTimes> read_file_times(const std::string& path);
 
+/// Replaces an inode number of FAT, which changes with each mount, by the birth time. Returns nullopt on other volumes.
+std::optional<Digest> compute_stable_fingerprint(const WatchSettings& settings, const std::string& name,
+                                                 const struct stat& status);
+
 /// Returns true if it has removed the directory.
 bool remove_empty_directory(const WatchSettings& settings, const std::string& name);
 
-/// Tests only the last component. A marker and a name with kRemovalPrefix are never ignored.
+/// Tests only the last component. A marker and a name with kRemovalPrefix are never ignored, and a deleted file
+/// always is.
 bool is_ignored(const WatchSettings& settings, std::string_view name);
 /// A directory is no marker, whatever its name.
 bool is_ignored_directory(const WatchSettings& settings, std::string_view name);

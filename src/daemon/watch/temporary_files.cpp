@@ -42,7 +42,7 @@ bool is_temporary_name_of(std::string_view temporary_name, std::string_view name
          (name == *stem || name.substr(stem->size()) == "." || name.size() > kMaxUnshortenedLength);
 }
 
-/// rsync ignores a failure of fchmod(), which then causes no event.
+/// Such a volume can also change a time that is set. rsync ignores a failure of fchmod(), which then causes no event.
 bool may_ignore_modes(const std::string& path) {
   struct statfs volume{};
   if (statfs(path.c_str(), &volume) != 0) return true;
@@ -57,6 +57,17 @@ bool has_birth_time(const std::string& path) {
 }
 
 }  // namespace
+
+bool is_partial_copy_time(const WatchSettings& settings, const std::string& name, Duration modification_time) {
+  constexpr Duration kFatEpoch = 315'532'800s;  // 1980-01-01, in the time zone of the mount.
+  constexpr Duration kMaxZoneOffset = 24h;
+  if (modification_time >= 0s && modification_time < 1s) return true;
+  // A clock that was never set gives that time to every file.
+  return modification_time >= kFatEpoch - kMaxZoneOffset && modification_time <= kFatEpoch + kMaxZoneOffset &&
+         modification_time % 1min == 0s &&
+         std::chrono::system_clock::now().time_since_epoch() > kFatEpoch + kMaxZoneOffset &&
+         may_ignore_modes(settings.directory + '/' + name);
+}
 
 TemporaryFiles::TemporaryFiles(const WatchSettings& settings)
     : settings_(settings), has_birth_times_(has_birth_time(settings.directory)) {}
@@ -93,7 +104,7 @@ bool TemporaryFiles::record_rename(const std::string& name, const std::string& p
   files_.erase(name);
   const std::optional<FileTimes> times =
       is_temporary_name_of(previous_name, name) ? read_file_times(settings_, name) : std::nullopt;
-  if (!times) return false;
+  if (!times || times->is_backdated) return false;
   const Observations file = entry ? entry.mapped() : Observations();
   if (file.has_other_producer && !may_ignore_modes(settings_.directory + '/' + name)) return false;
   // Only an explicit modification time lies before a known write, or after the rename.

@@ -8,6 +8,9 @@
 
 namespace crossflow {
 
+/// Returns true for the modification time 0, which rsync gives a partial file, and for what FAT stores instead.
+bool is_partial_copy_time(const WatchSettings& settings, const std::string& name, Duration modification_time);
+
 /// rsync creates .NAME.XXXXXX, or NAME.XXXXXX with --temp-dir. Before its first write it calls fchmod(). It renames a
 /// complete and a partial file alike, but with --times first gives a complete one the original's modification time.
 class TemporaryFiles {

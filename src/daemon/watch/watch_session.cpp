@@ -34,7 +34,8 @@ constexpr const char* kUndeclaredReason =
     "the node has seen neither a rename nor a marker since its last write; rename it, create NAME.done, run "
     "'crossflow fleet send-watched', or set the watch's key completion. rsync needs --times";
 constexpr const char* kPartialFileReason =
-    "its modification time is 0, which rsync gives a partial file; finish the copy, or create NAME.done";
+    "its modification time is 0, or 1980 on FAT, which rsync gives a partial file; finish the copy, or create "
+    "NAME.done";
 constexpr const char* kAmbiguousMarkerReason =
     "its marker may precede its last write, because their attributes or the clock have changed; create the marker "
     "again, or run 'crossflow fleet send-watched'";
@@ -100,6 +101,7 @@ class WatchSession final : private TreeObserver {
     OptionalTime check_time;  ///< nullopt during a submission.
     Duration settle_time;     ///< How long the entry must keep its fingerprint.
     std::optional<Digest> fingerprint;
+    std::optional<Digest> stable_fingerprint;  ///< Of the same version.
     OptionalTime unclosed_write_time;
     bool is_renamed = false;  ///< It was renamed, and not written since.
     /// A marker or an operator has called it finished, and it was not written since.
@@ -131,8 +133,9 @@ class WatchSession final : private TreeObserver {
     }
     for (const std::string& name : names) {
       if (has_observed_declaration(name) && !unsaved_names_.contains(name)) {
-        if (const std::optional<Digest>& fingerprint = pending_.at(name).fingerprint)
-          declarations_.add_fingerprint(*fingerprint);
+        const PendingEntry& state = pending_.at(name);
+        if (state.fingerprint) declarations_.add_fingerprint(*state.fingerprint);
+        if (state.fingerprint && state.stable_fingerprint) declarations_.add_fingerprint(*state.stable_fingerprint);
       }
     }
     return is_complete;
@@ -197,7 +200,7 @@ class WatchSession final : private TreeObserver {
     if (change == Change::Created) state.is_renamed = state.is_declared = false;
     if (change == Change::Closed) {
       state.unclosed_write_time.reset();
-      if (state.fingerprint) declarations_.erase_fingerprint(*state.fingerprint);
+      erase_declaration(state);
       state.fingerprint.reset();
       state.is_rewritten = true;
     }
@@ -290,7 +293,7 @@ class WatchSession final : private TreeObserver {
       status_.record_entry(name + '/', EntryState::Rejected, result.error().message);
     }
     status_.erase_entry(get_parent_name(name));
-    if (is_new_and_empty && !name.empty()) on_entry(name, Change::Touched);
+    if ((is_new_and_empty && !name.empty()) || is_removal_directory(name)) on_entry(name, Change::Touched);
   }
 
   void declare_finished(const std::string& name) {
@@ -315,8 +318,13 @@ class WatchSession final : private TreeObserver {
     return entry;
   }
 
-  void record_write(PendingEntry& state, TimePoint now) {
+  void erase_declaration(const PendingEntry& state) {
     if (state.fingerprint) declarations_.erase_fingerprint(*state.fingerprint);
+    if (state.stable_fingerprint) declarations_.erase_fingerprint(*state.stable_fingerprint);
+  }
+
+  void record_write(PendingEntry& state, TimePoint now) {
+    erase_declaration(state);
     state.unclosed_write_time = now;
     state.is_renamed = state.is_declared = false;
     state.settle_time = get_settle_time();
@@ -328,9 +336,10 @@ class WatchSession final : private TreeObserver {
     const Digest fingerprint = compute_fingerprint(entry->first, *status);
     PendingEntry& state = entry->second;
     if (std::exchange(state.fingerprint, fingerprint) == fingerprint) return false;
+    state.stable_fingerprint = compute_stable_fingerprint(settings_, entry->first, *status);
     state.has_scanned_target = false;
     state.content_hash.reset();
-    verify_declaration(state, FileVersion::from_status(*status));
+    verify_declaration(entry->first, state, FileVersion::from_status(*status));
     if (state.is_renamed || state.is_declared) unsaved_names_.insert(entry->first);
     if (find_marker_target(settings_, entry->first)) declarations_.is_future_marker(entry->first, *status);
     schedule_check(entry, now + state.settle_time);
@@ -338,18 +347,18 @@ class WatchSession final : private TreeObserver {
   }
 
   /// A declaration applies to one version. No event reports a write from another machine or through another link.
-  void verify_declaration(PendingEntry& state, const FileVersion& version) const {
+  void verify_declaration(const std::string& name, PendingEntry& state, const FileVersion& version) const {
     const FileVersion declared = std::exchange(state.declared_version, version).value_or(version);
     if (declared != version) state.is_declared = false;
     // A producer may set the modification time after its rename.
-    if (declared.inode != version.inode || declared.size != version.size || is_partial_copy(version))
+    if (declared.inode != version.inode || declared.size != version.size || is_partial_copy(name, version))
       state.is_renamed = false;
   }
 
   /// An interrupted `rsync --partial` renames its incomplete file to the final name.
-  [[nodiscard]] bool is_partial_copy(const FileVersion& version) const {
-    return settings_.completion == CompletionMode::Observed && version.modification_time < 1s &&
-           version.modification_time >= 0s;
+  [[nodiscard]] bool is_partial_copy(const std::string& name, const FileVersion& version) const {
+    return settings_.completion == CompletionMode::Observed &&
+           is_partial_copy_time(settings_, name, version.modification_time);
   }
 
   /// Returns false if the entry is absent, ignored, already sent or not declared finished, and records the reason.
@@ -367,7 +376,7 @@ class WatchSession final : private TreeObserver {
     if (is_declared_finished(name, *status) || sent_files_.find_version(name, *status)) return true;
     if (find_marker_coverage(name, *status) == MarkerCoverage::Ambiguous) {
       status_.record_entry(name, EntryState::Ambiguous, kAmbiguousMarkerReason);
-    } else if (is_partial_copy(FileVersion::from_status(*status))) {
+    } else if (is_partial_copy(name, FileVersion::from_status(*status))) {
       status_.record_entry(name, EntryState::Undeclared, kPartialFileReason);
     } else if (settings_.completion == CompletionMode::Observed) {
       status_.record_entry(name, EntryState::Undeclared, kUndeclaredReason);
@@ -391,6 +400,9 @@ class WatchSession final : private TreeObserver {
     // Timestamps say nothing about contents that have replaced the accepted ones without changing them.
     const Digest fingerprint = compute_fingerprint(name, status);
     if (sent_files_.has_fingerprint(fingerprint)) return has_observed_declaration(name);
+    if (const std::optional<Digest> stable_fingerprint = compute_stable_fingerprint(settings_, name, status);
+        stable_fingerprint && declarations_.has_fingerprint(*stable_fingerprint))
+      return true;
     return declarations_.has_fingerprint(fingerprint) || has_observed_declaration(name) ||
            find_marker_coverage(name, status) == MarkerCoverage::Complete;
   }
@@ -431,6 +443,9 @@ class WatchSession final : private TreeObserver {
     const std::optional<struct stat> status = read_entry_status(settings_, name);
     const bool has_changed = restart_if_changed(entry, status, now);
     if (status && S_ISDIR(status->st_mode) && !is_ignored_directory(settings_, name)) {
+      if (settings_.removes_files && is_removal_directory(name) && !has_changed &&
+          remove_empty_directory(settings_, name))
+        return erase_entry(entry);
       if (std::error_code error; !has_changed && std::filesystem::is_empty(settings_.directory + '/' + name, error))
         status_.record_entry(name, EntryState::Ignored, "an empty directory is not sent");
       return erase_entry(entry);
@@ -513,7 +528,10 @@ class WatchSession final : private TreeObserver {
     // A scan would not know of the declaration.
     if (!outcome && status && has_observed_declaration(name))
       return schedule_check(entry, now + settings_.rescan_interval);
-    if (outcome) declarations_.erase_fingerprint(compute_fingerprint(name, file->status));
+    if (outcome) {
+      declarations_.erase_fingerprint(compute_fingerprint(name, file->status));
+      if (const auto& fingerprint = entry->second.stable_fingerprint) declarations_.erase_fingerprint(*fingerprint);
+    }
     erase_entry(entry);
   }
 

@@ -1,0 +1,64 @@
+"""NFS and libfuse keep a deleted file under a hidden name while it is open."""
+
+import os
+import shutil
+import subprocess
+from pathlib import Path
+
+import pytest
+
+from local_fleet import wait_until
+from unix_users import needs_mounts
+from watching import add_watching_source, list_transfers, wait_for_entries
+
+DELETED_NAMES = [".nfs00000000000a1b2c00000001", ".fuse_hidden0000000200000001"]
+PRIVATE_NAME = ".crossflow-removing.0123456789abcdef"
+
+
+@needs_mounts
+@pytest.mark.skipif(not shutil.which("bindfs") or not os.path.exists("/dev/fuse"), reason="needs bindfs")
+@pytest.mark.parametrize("has_reader", [False, pytest.param(True, marks=pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the deleted file stays in the private directory while it is open"))])
+def test_move_on_fuse_leaves_no_directory(fleet, has_reader):
+    source = fleet.add_node("source", "satellite")
+    source.start()
+    backing_directory, mount_point = fleet.directory / "backing", fleet.directory / "volume"
+    backing_directory.mkdir()
+    mount_point.mkdir()
+    (backing_directory / ("n" * 255)).write_text("pixels")  # This name cannot take a prefix.
+    with subprocess.Popen(["unshare", "--mount", "bindfs", "-f", backing_directory, mount_point]) as server:
+        try:
+            directory = Path(f"/proc/{server.pid}/root{mount_point}")
+            wait_until(lambda: server.poll() is not None or os.listdir(directory))
+            if server.poll() is not None:
+                pytest.skip("cannot mount a FUSE file system")
+            with open(directory / ("n" * 255) if has_reader else os.devnull):
+                source.send_files("--move", "--assume-finished", directory)
+        finally:
+            server.terminate()
+    assert os.listdir(backing_directory) == []
+
+
+@pytest.mark.parametrize("name", DELETED_NAMES)
+def test_move_sends_no_deleted_file_and_removes_its_directory(fleet, name):
+    source = fleet.add_node("source", "satellite")
+    source.start()
+    directory = fleet.directory / "pass"
+    (directory / PRIVATE_NAME).mkdir(parents=True)
+    (directory / PRIVATE_NAME / name).write_text("pixels")
+    assert source.send_files("--move", directory) == []
+    (directory / PRIVATE_NAME / name).unlink()
+    source.send_files("--move", directory)
+    assert os.listdir(directory) == []
+
+
+@pytest.mark.parametrize("name", DELETED_NAMES)
+def test_watch_sends_no_deleted_file_and_removes_its_directory(fleet, name):
+    source, directory = add_watching_source(fleet, completion="rename", move=True, ignore=["*.tmp"], rescan_s=1)
+    (directory / PRIVATE_NAME).mkdir()
+    (directory / PRIVATE_NAME / name).write_text("pixels")
+    source.start()
+    wait_for_entries(source, "ignored", [f"{PRIVATE_NAME}/{name}"])
+    (directory / PRIVATE_NAME / name).unlink()
+    wait_until(lambda: os.listdir(directory) == [])
+    assert list_transfers(source) == []
