@@ -14,3 +14,6 @@
 
 **Open.** `fstatfs` and `close` still ask that server, and the watchdog failed for a `close` too. Only never receiving a descriptor avoids that, which
 would end a documented use of the API. The test's case `close` is expected to fail.
+
+An overlayfs above FUSE hides that type, as a tester suspected, so a stalled read through it keeps the node running too. The case `overlay` is expected to fail.
+A build that refused each overlayfs descriptor passed it. It was dropped: every container's files would go through the socket, and the same client could still withhold a `close`.

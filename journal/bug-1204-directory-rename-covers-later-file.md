@@ -15,3 +15,6 @@ the earlier creations from the later ones. In any directory, a file that was wri
 events. Within one clock tick, they also give the same timestamps, and any later change in the parent erases the time of the rename. The first is the
 documented use, so making such a file wait would strand the last files of most directories. The test's last case is expected to fail.
 The tester's script, without `--paused`, is this case.
+
+**A failed attempt.** A build made a file wait if its directory had no watch, came from a name in the tree, and was renamed in the file's clock tick. The tester's script passed.
+But of 50 directories that a correct producer created, filled and renamed at once, only 15 were sent, instead of 50. The test's third case failed too, and its last one still did.

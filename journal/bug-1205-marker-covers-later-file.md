@@ -12,3 +12,6 @@
 
 **Open.** While the node is down, or before it watches a new directory, both orders leave the same timestamps and no event. A crash within a second of the file also loses the order. Making such a file wait
 would strand the last file before nearly every marker. `test_marker_does_not_cover_a_later_file_of_an_unwatched_directory` is expected to fail.
+
+**A failed attempt.** A build let a marker cover no file of its clock tick unless events had ordered the two. That test passed. But of 50 new directories with a file and then a marker,
+only 21 were sent, instead of 50, and `test_marker_whose_event_was_dropped_covers_a_file_of_its_clock_tick` failed.

@@ -11,3 +11,6 @@
 **Test.** `test_rename_after_that_of_its_directory_finishes_a_file`.
 
 **Open.** In a directory that had no watch, such a file leaves the same timestamps as one that was begun in place, and no event. It waits, because bug 1204 released a partial file. The test's last case is expected to fail.
+
+**A failed attempt.** A build took such a file if its change time was later than its modification time, as a rename can leave it. The test's last case still failed, because the write and the rename
+share a clock tick. A `chmod` of a file that was begun in place also leaves such times.

@@ -53,3 +53,6 @@ rename, that a partial file is finished. `--times`, `--partial-dir` or `completi
 
 A directory beyond the limit, or one that the node has not yet watched, is as invisible. Making each rename without a source wait then would strand
 `mv` beside any large `.git` or concurrent `mkdir`. `test_partial_copy_from_an_unwatched_directory_waits` is expected to fail.
+
+**A failed attempt.** A build made a rename without a source wait after the creation of an ignored directory, and while the limit is reached. That test passed. But of 50 finished files that a producer
+wrote into a new ignored directory and renamed out at once, only 29 were sent. That history differs from rsync's only by a name that no longer exists.

@@ -28,3 +28,6 @@ The transfer ended `failed`, and the original was gone. That trades a delay for 
 
 Only a watch could use the last way, because it confirms nothing to a client. The spool would need entries whose content lies in a directory that a tenant controls,
 which no earlier version can open. That was not built.
+
+**A failed attempt for another mount.** A build compared only the devices, and so tried the rename across a bind mount of one volume. The kernel refused it, and the test failed as before.
+A descriptor that stays within the mount below would do, but getting one is an escape from the service's sandbox.

@@ -160,7 +160,12 @@ class SendCommand {
     ASSIGN_OR_RETURN(const auto members,
                      retry_request(is_persistent(), [&] { return client.list_all_transfers(filter); }));
     if (tracker_) expect_earlier_members(members, names);
-    for (const TransferReport& member : members) names.insert(member.status.name);
+    for (const TransferReport& member : members) {
+      names.insert(member.status.name);
+      earlier_member_ids_.insert(member.status.key.file_id);
+      if (member.status.state != TransferState::Cancelled)
+        member_ids_by_name_[member.status.name] = member.status.key.file_id;
+    }
     if (!members.empty()) file_count = members.back().status.product.file_count;
     if (file_count && names.size() > *file_count) {
       return make_error(ErrorCode::Conflict, "product {} was declared with {} files, and these would make it {}",
@@ -190,6 +195,16 @@ class SendCommand {
       tracker_->expect_transfer(status.key);
       handle_accepted({status, /*is_duplicate=*/true});
     }
+  }
+
+  /// The ground counts file IDs, so a second ID for a member's name would complete the product early.
+  [[nodiscard]] Result<> check_distinct_member(const std::string& name, const std::string& file_id) const {
+    const auto member = member_ids_by_name_.find(name);
+    if (member == member_ids_by_name_.end() || earlier_member_ids_.contains(file_id) ||
+        common_request_.metadata.contains(kReplacedIdKey))
+      return {};
+    return make_error(ErrorCode::Conflict, "the product already has a member '{}'; to replace it, add --replaces {}",
+                      name, member->second);
   }
 
   [[nodiscard]] std::string select_file_id(const std::string& name) const {
@@ -313,6 +328,7 @@ class SendCommand {
     request.name = options_.name.value_or(input.name);
     request.file_id = select_file_id(request.name);
     const TransferKey key{request.tenant, *request.file_id};
+    RETURN_IF_ERROR(check_distinct_member(request.name, key.file_id));
     if (tracker_) tracker_->expect_transfer(key);
     request.size = file.reader.get_content_size();
     Result<SubmitResponse> response = submit_contents(client, request, file);
@@ -418,6 +434,8 @@ class SendCommand {
   const SendOptions& options_;
   SubmitRequest common_request_;
   const OptionalTime deadline_ = get_deadline(options_.timeout_seconds);
+  std::set<std::string> earlier_member_ids_;               // Of --product.
+  std::map<std::string, std::string> member_ids_by_name_;  // Of those that are not cancelled.
   std::uint64_t total_bytes_ = 0;
   std::optional<ProtectedFiles> protected_files_;
   std::unique_ptr<OpenedFile> repeated_file_;  // The file of --file-id, if its removal awaits the receipt.

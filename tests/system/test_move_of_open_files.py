@@ -7,7 +7,7 @@ from pathlib import Path
 
 import pytest
 
-from local_fleet import wait_until
+from local_fleet import BINARY, TENANT, wait_until
 from unix_users import needs_mounts
 from watching import add_watching_source, list_transfers, wait_for_entries
 
@@ -62,3 +62,13 @@ def test_watch_sends_no_deleted_file_and_removes_its_directory(fleet, name):
     (directory / PRIVATE_NAME / name).unlink()
     wait_until(lambda: os.listdir(directory) == [])
     assert list_transfers(source) == []
+
+
+@pytest.mark.skipif(not shutil.which("strace"), reason="needs strace")
+def test_move_fails_if_its_private_directory_disappears(fleet):
+    source, path = fleet.add_node("source", "satellite"), fleet.directory / ("n" * 255)
+    source.start()
+    path.write_text("pixels")
+    command = ["strace", "-f", "-o", "/dev/null", "-e", "inject=renameat:error=ENOENT", BINARY, "send", "--move"]
+    result = subprocess.run([*command, "--socket", source.socket_path, "--tenant", TENANT, path], capture_output=True)
+    assert path.exists() and result.returncode != 0 and b"not removed" in result.stderr

@@ -94,6 +94,18 @@ def test_replacement_of_a_renamed_cancelled_replacement_completes_no_product(fle
                                             "--to", fleet.directory / "inbox").stdout
 
 
+def test_second_file_id_for_a_member_must_replace_it(site):
+    path = site.directory / "blue"
+    path.write_text("first")
+    [original] = site.source.send_files("--wait", "--product", "order", path)
+    path.write_text("corrected")
+    arguments = "--product", "order", "--file-id", "blue-2", path
+    site.source.send_files(*arguments, exit_code=6)
+    site.source.send_files("--replaces", original["file_id"], *arguments)
+    path.write_text("first")
+    assert site.source.send_files("--product", "order", path)[0]["file_id"] == original["file_id"]
+
+
 def test_resend_accepts_the_copy_that_an_earlier_version_has_made(fleet):
     configure_commanded_fleet(fleet)
     source = fleet.nodes["source"]
