@@ -138,6 +138,7 @@ class DiskSpool final : public Spool, private UploadTarget, private MigrationTar
     std::vector<StoredRecord> held_records;  // Only in memory. After a restart, the ground repeats their outcomes.
     std::map<FileKey, FreedFile> freed_files;
     std::set<FileKey> requested_keys;
+    std::uint64_t repeatable_bytes = 0;  // Of the changes that keep a file's state, such as a pause.
     for (const SpoolUpdate& update : updates) {
       std::optional<StoredRecord> stored = table_.start_update(update.key);
       if (!stored || (freed_files.contains(update.key) && freed_files[update.key].is_final)) continue;
@@ -149,6 +150,8 @@ class DiskSpool final : public Spool, private UploadTarget, private MigrationTar
         freed_files[update.key] = {stored->record.handle, get_charge(*stored), becomes_final};
       if (is_client_request(stored->record.status, update.status)) {
         requested_keys.insert(update.key);
+        if (update.status.state == stored->record.status.state && !update.status.is_discarded)
+          repeatable_bytes += estimate_index_frame_bytes(stored->record);
         RETURN_IF_ERROR(import_held_file(stored->record.handle.pack));
       }
       stored->record.status = update.status;
@@ -160,6 +163,8 @@ class DiskSpool final : public Spool, private UploadTarget, private MigrationTar
       if (!becomes_final) open_records.push_back(std::move(*stored));
     }
     if (changed_records.empty() && held_records.empty()) return {};
+    if (repeatable_bytes > 0)  // Their number has no limit, so they must not use the space of the final records.
+      RETURN_IF_ERROR(explain_error(run_with_reserve([&] { return reserve_index_space(repeatable_bytes); })));
     if (!changed_records.empty()) {
       RETURN_IF_ERROR(explain_error(write_statuses(open_records, requested_keys)));
       Result<> result = commit_to_index(changed_records);

@@ -4,7 +4,7 @@
 
 namespace crossflow {
 namespace {
-/// The step of an allocation, and the margin for concurrent commits and for changes that are not final.
+/// The step of an allocation, and the margin for concurrent commits and for changes of a state that are not final.
 constexpr std::uint64_t kAllocationBytes = 64 << 10;
 }  // namespace
 

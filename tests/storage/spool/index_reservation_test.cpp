@@ -1,0 +1,36 @@
+// The index space that is allocated for final records, on a full volume.
+#include <gtest/gtest.h>
+
+#include "tests/storage/spool/spool_fixture.hpp"
+
+namespace crossflow {
+namespace {
+
+TEST(IndexReservationTest, RepeatedPausesLeaveTheSpaceForADiscardAndAReceipt) {
+  const FileKey discarded_key{"acme", "discarded"};
+  const FileKey delivered_key{"acme", "delivered"};
+  SpoolFixture fixture;
+  require_value(fixture.restart_process());
+  Spool& spool = *fixture.spool;
+  for (const FileKey& key : {discarded_key, delivered_key}) require_value(spool_file(spool, key, Bytes(40'000)));
+  fixture.disk.set_faults({.is_full = true, .allows_overwrites = true});
+
+  SpoolUpdate update{.key = discarded_key};
+  Result<> result;
+  int change_count = 0;
+  for (; result && change_count < 10'000; ++change_count) {
+    update.status.is_paused = !update.status.is_paused;
+    result = spool.update_records({&update, 1});
+  }
+  ASSERT_FALSE(result);
+  EXPECT_EQ(result.error().code, ErrorCode::NoSpace);
+  EXPECT_GT(change_count, 100);
+
+  update.status = {.state = SpoolState::Cancelling, .is_discarded = true};
+  EXPECT_EQ(describe_result(spool.update_records({&update, 1})), "ok");
+  EXPECT_EQ(describe_result(set_spool_state(spool, delivered_key, SpoolState::Acknowledged)), "ok");
+  EXPECT_TRUE(fixture.list_content_files().empty());
+}
+
+}  // namespace
+}  // namespace crossflow
