@@ -261,6 +261,20 @@ TEST_F(ForwarderTest, SourceRegainsTheEightSecondsOfDataThatAFailedDownlinkRetur
   EXPECT_EQ(forwarder.sample_load(now).queued_bytes, 0);
 }
 
+TEST_F(ForwarderTest, OwnDataInAQueueOfUnderASecondIsSentWithoutReturningToItsSource) {
+  const SatelliteAllocation allocation{.ports = {{0, scale_capacity(1), {}, /*is_bottleneck=*/true}}};
+  run_rounds(1, allocation);
+  for (int index = 0; index < 800; ++index) {
+    RelayedBatch entry = make_relayed(/*stream_id=*/7, 0s);
+    entry.credit_source.reset();
+    forwarder.enqueue_batch(std::move(entry));
+  }
+  run_rounds(5, allocation);
+  EXPECT_EQ(returned_batch_count, 0U);
+  EXPECT_EQ(stream_bytes[7], 800 * kSymbolBytes);
+  EXPECT_EQ(released_symbols, 800U);
+}
+
 TEST_F(ForwarderTest, EightSecondsOfAnotherSatellitesDataYieldToTheGrants) {
   for (int index = 0; index < 8000; ++index) forwarder.enqueue_batch(make_relayed(/*stream_id=*/7, 0s));
   now += 30s;
