@@ -9,6 +9,9 @@ Taking one of the two downlinks out of the simulation ends all repair, and 11 MB
 hear nothing of each other, and a station that withdrew would strand the satellites that reach only it. Using both without repair needs a route for each segment,
 while the rounds rely on one destination.
 
+A prototype of that sent each stream on one of a satellite's downlinks, chosen by its ID. The test's case then had no repair, and took 14 s instead of 26.
+But with complete backhauls the same file took 12.3 s instead of 6.3, which breaks the promise that one file can use every downlink. It also cannot join the downlinks of two satellites. It was dropped.
+
 **Still open.** No data is lost. Link every station with every ground node.
 
 **Cost.** None.

@@ -9,8 +9,8 @@ and under half of an equal part. Comparing the advertised capacities failed, bec
 smallest window slowed all backhauls through their shared window: the other three got 7% of their rate. A link with eight times another's
 gaps, in the same intervals of 100 ms, now gets its own window until its loss is like the others'. That was simulated only.
 
-**Open.** The second tester of these fixes, a model, found that links which send in turns are never compared: with a round trip of 60 ms, real processes got 1.9 of
-8 Mbit/s. Comparing all packets for 30 s after any loss still gave 1.9, and was not traced. `PolicedPathIsFoundAmongBackhaulsThatSendInTurns` is expected to fail.
+**Later.** The second tester of these fixes, a model, found that links which send in turns are never compared: with a round trip of 60 ms, real processes got 1.9 of
+8 Mbit/s. [Bug 1683](bug-1683-policer-among-backhauls-that-send-in-turns.md) continues with that.
 
 **Cost.** Trains take at most a tenth of an idle link. An avoided node's incomplete segments are sent again. With the trains, seven
 processes behind a kernel shaper of 20 Mbit/s delivered 16.4 to 17.7 Mbit/s, and 16.5 to 17.8 before.

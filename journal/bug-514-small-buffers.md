@@ -24,4 +24,16 @@ In 62 s of that scenario, the efficiency rises from 0.311 to 0.815, and the shar
 **Open.** Shares stay at 0.5 to 0.66. The satellite with a downlink holds each symbol for about 55 ms of credit and 25 ms of repair. Three quarters of 8 MiB so pass
 79 MB/s, or 0.66 of the downlink. The scorer's shares ignore memory, so repair on each link cannot reach 0.8 with such a buffer. The node raises the fault `relay buffer`.
 
+**Further attempts,** on the test's grid with 64 KiB, which is 46 symbols. Its worst share ratio equals its efficiency within 0.005, so the division is fair, and only the throughput is short.
+
+| Change | Share ratio |
+| --- | --- |
+| None; with 96, 128 and 256 KiB | 0.63; 0.75, 0.90 and 0.95 |
+| No queue loop; no reserves of credit | 0.63; 0.61 |
+| Rounds limit each link to one buffer in 0.1, 0.15 or 0.25 s | 0.61, 0.47, 0.29 |
+| No credit for queued symbols; and a 16th or a 200th of an idle link's credit | 0.67; 0.72 or 0.70 |
+| The last, with 0.7, 1.5 or 2.2 times the weight for sending | 0.64, 0.65, 0.56 |
+
+None reaches 0.8, and [fleet 50433](mesh-fixes-cost.md) gets 0.48 without the credit for queued symbols.
+
 **Test.** `GroundNodeDoesNotLimitManyStationsWithSmallBuffers`. `SmallRelayBuffersLeaveEachTenantItsShare` is expected to fail.

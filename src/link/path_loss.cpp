@@ -9,6 +9,8 @@ namespace {
 constexpr Duration kInterval = 100ms;
 /// A comparison needs this many gaps on all paths, and a separate path a quarter of them.
 constexpr std::uint64_t kMinGapCount = 128;
+/// Links may send in turns, so intervals without loss also count for this long after a quarter of those gaps.
+constexpr Duration kLossyPeriod = 30s;
 /// A separate path has this multiple of another's gaps for each packet, even if that one had kGapMargin more.
 constexpr double kSeparateGapRatio = 8;
 constexpr double kGapMargin = 3;
@@ -48,10 +50,11 @@ void PathLossComparator::add_sample(PathLoss& path, const LossSample& sample, Ti
       std::ranges::any_of(paths, [](const auto& entry) { return entry->interval_sample.gap_count > 0; });
   std::uint64_t gap_count = 0;
   for (const auto& entry : paths) {
-    if (has_loss) entry->sample += entry->interval_sample;
+    if (has_loss || now < lossy_period_end_) entry->sample += entry->interval_sample;
     entry->interval_sample = {};
     gap_count += entry->sample.gap_count;
   }
+  if (has_loss && gap_count >= kMinGapCount / 4) lossy_period_end_ = now + kLossyPeriod;
   if (gap_count >= kMinGapCount) compare_paths(paths);
 }
 

@@ -11,7 +11,7 @@ namespace crossflow {
 
 struct PathLoss {
   LossSample interval_sample;
-  LossSample sample;  ///< Of the intervals since the last comparison in which any link had loss.
+  LossSample sample;  ///< Since the last comparison, of the intervals during and shortly after any link's loss.
   bool is_separate = false;
 };
 
@@ -27,6 +27,7 @@ class PathLossComparator {
  private:
   std::vector<std::weak_ptr<PathLoss>> paths_;
   TimePoint interval_end_ = TimePoint::min();
+  TimePoint lossy_period_end_ = TimePoint::min();
 };
 
 }  // namespace crossflow

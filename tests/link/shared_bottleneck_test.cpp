@@ -199,22 +199,53 @@ TEST(SharedBottleneckTest, PolicedPathDoesNotSlowSeparateBackhauls) {
   EXPECT_GT(measurement.min_link_goodput, 0.5 * 100 / 3300);
 }
 
-TEST(SharedBottleneckTest, PolicedPathIsFoundAmongBackhaulsThatSendInTurns) {
-  LinkPairOptions options{.conditions = {20_mbps, 30ms}, .receiver_role = Role::Ground};
-  options.settings.poll_interval = 1ms;
-  options.settings.backhaul_controller =
-      std::make_shared<CongestionController>(kPacketBytes, 1ms, /*is_backhaul=*/true, kStartTime);
-  LinkPair clean(options);
-  LinkPair policed(options);
-  policed.forward.next_hop = make_policer(2_mbps, 250'000);
-  for (int step = 0, file_count = 0; step < 25'000; ++step) {
-    if (clean.sender.backlog_symbols + policed.sender.backlog_symbols == 0)
-      (file_count++ % 2 == 0 ? clean : policed).sender.backlog_symbols = 3'000'000 / kSymbolBytes;
-    clean.run_step();
-    policed.run_step();
+/// Two backhauls of 20 Mbit/s with one congestion controller, which carry one file at a time.
+struct AlternatingBackhauls {
+  AlternatingBackhauls() { policed.forward.next_hop = std::ref(policer); }
+
+  static LinkPairOptions make_options() {
+    LinkPairOptions options{.conditions = {20_mbps, 30ms}, .receiver_role = Role::Ground};
+    options.settings.poll_interval = 1ms;
+    options.settings.backhaul_controller =
+        std::make_shared<CongestionController>(kPacketBytes, 1ms, /*is_backhaul=*/true, kStartTime);
+    return options;
   }
-  const double unshared_mbps = policed.sender.get_status().unshared_rate / 1_mbps;
-  // Expected to fail: the links' losses are compared only while both send.
+
+  void send_files(LinkPair& even_file_pair, LinkPair& odd_file_pair, Duration duration) {
+    for (const TimePoint end = policed.now + duration; policed.now < end; other.run_step(), policed.run_step()) {
+      if (other.sender.backlog_symbols + policed.sender.backlog_symbols == 0)
+        (file_count++ % 2 == 0 ? even_file_pair : odd_file_pair).sender.backlog_symbols = 3'000'000 / kSymbolBytes;
+    }
+  }
+
+  NextHop policer = make_policer(2_mbps, 250'000);
+  LinkPair other{make_options()};
+  LinkPair policed{other.options};
+  int file_count = 0;
+};
+
+double get_unshared_mbps(const LinkPair& pair) { return pair.sender.get_status().unshared_rate / 1_mbps; }
+
+TEST(SharedBottleneckTest, PolicedPathIsFoundAmongBackhaulsThatSendInTurns) {
+  AlternatingBackhauls backhauls;
+  backhauls.send_files(backhauls.other, backhauls.policed, 25s);
+  EXPECT_LT(get_unshared_mbps(backhauls.policed), 5);
+}
+
+TEST(SharedBottleneckTest, CommonPolicerSeparatesNoBackhaulsThatSendInTurns) {
+  AlternatingBackhauls backhauls;
+  backhauls.other.forward.next_hop = std::ref(backhauls.policer);
+  for (int second = 0; second < 300; ++second) {
+    backhauls.send_files(backhauls.other, backhauls.policed, 1s);
+    ASSERT_GT(std::min(get_unshared_mbps(backhauls.other), get_unshared_mbps(backhauls.policed)), 10) << second;
+  }
+}
+
+TEST(SharedBottleneckTest, PolicedPathIsFoundWhileTheOtherBackhaulIsIdle) {
+  AlternatingBackhauls backhauls;
+  backhauls.send_files(backhauls.policed, backhauls.policed, 25s);
+  const double unshared_mbps = get_unshared_mbps(backhauls.policed);
+  // Expected to fail: an idle link does not show whether the policer is on its path too.
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(unshared_mbps, 5), "unshared_mbps");
 }
 
