@@ -430,7 +430,7 @@ paths:
                 properties:
                   transfers: { type: array, items: { $ref: "#/components/schemas/FleetTransfer" } }
                   match_count: { type: integer, description: Includes those beyond `limit`. }
-                  unlisted_count: { type: integer, description: "Open transfers for which telemetry had no room. Only the filter `node` applies to them." }
+                  unlisted_count: { type: integer, description: "Open transfers for which telemetry had no room. They can be of any tenant and state. The filter `tenant` only omits satellites that report no file of that tenant." }
         default: { $ref: "#/components/responses/Error" }
   /v1/fleet/transfers/{file_id}:
     parameters:

@@ -291,7 +291,9 @@ std::string encode_fleet_transfers(const FleetSnapshot& snapshot, const FleetTra
     json.add_array("transfers", [&] {
       for (const NodeTelemetry& node : snapshot.nodes) {
         if (filter.node && node.name != *filter.node) continue;
-        unlisted_count += node.details->unlisted_count();
+        const auto& tenants = node.details->unlisted_tenants();
+        if (!filter.tenant || tenants.empty() || std::ranges::count(tenants, *filter.tenant) > 0)
+          unlisted_count += node.details->unlisted_count();
         for (const telemetry::TransferEntry& entry : node.details->transfers()) {
           if (matches_filter(entry, filter) && match_count++ < filter.max_count)
             json.add_object("", [&] { add_transfer(json, node, entry, snapshot.time); });

@@ -19,6 +19,7 @@ constexpr std::size_t kMinDetailsBytes = 2 << 10;
 constexpr std::size_t kMaxDetailsBytes = 16 << 10;
 /// Every satellite may answer a partial search.
 constexpr std::size_t kMaxPartialAnswerBytes = 2 << 10;
+constexpr std::size_t kMaxUnlistedTenantCount = 8;
 constexpr Duration kSpoolTrendPeriod = 60s;
 constexpr double kNearlyFullFraction = 0.9;
 
@@ -52,7 +53,7 @@ void add_transfers(std::span<const TransferReport> reports, std::size_t max_byte
 }
 
 /// Errors and finished transfers together get at most half of `max_bytes`.
-telemetry::Details make_details(const TelemetryInput& input, std::uint64_t open_count, std::size_t max_bytes) {
+telemetry::Details make_details(const NodeStatistics& node, const TelemetryInput& input, std::size_t max_bytes) {
   telemetry::Details details;
   for (const std::string& line : input.errors) {
     if (details.ByteSizeLong() < max_bytes / 4) details.add_errors(line.substr(0, kMaxTextBytes));
@@ -63,7 +64,11 @@ telemetry::Details make_details(const TelemetryInput& input, std::uint64_t open_
   const auto listed = std::span(input.open_transfers).first(details.transfers_size() - finished_count);
   const std::uint64_t listed_open_count =
       std::ranges::count_if(listed, [](const TransferReport& report) { return !is_final(report.status.state); });
-  details.set_unlisted_count(subtract_saturating(open_count, listed_open_count));
+  details.set_unlisted_count(subtract_saturating(node.sender.open_transfers, listed_open_count));
+  // The spool also has an entry for a tenant whose files are empty.
+  if (details.unlisted_count() > 0 && node.spool.tenant_bytes.size() <= kMaxUnlistedTenantCount) {
+    for (const auto& [tenant, bytes] : node.spool.tenant_bytes) details.add_unlisted_tenants(tenant);
+  }
   return details;
 }
 
@@ -109,7 +114,7 @@ telemetry::Summary make_summary(const NodeReport& report, const TelemetryInput& 
 void TelemetryReporter::send_report(const NodeReport& report, const TelemetryInput& input, TimePoint now) {
   const std::size_t max_details_bytes =
       std::clamp<std::size_t>(router_.get_periodic_rate() * kInterval / 2, kMinDetailsBytes, kMaxDetailsBytes);
-  std::string details = make_details(input, report.node.sender.open_transfers, max_details_bytes).SerializeAsString();
+  std::string details = make_details(report.node, input, max_details_bytes).SerializeAsString();
   telemetry::Summary summary = make_summary(report, input);
   summary.set_has_details(!details.empty());
   add_links(report, summary, now);

@@ -68,7 +68,8 @@ def test_status_finds_a_file_that_telemetry_has_no_room_for(fleet: LocalFleet) -
     wait_until(lambda: (listing := operator.list_transfers())["match_count"] + listing["unlisted_count"] == 60)
     assert file_ids[-1] not in [transfer["file_id"] for transfer in operator.list_transfers()["transfers"]]
     assert "no room" in operator.run_command("transfers").stdout
-    assert "of all tenants and states" in operator.run_command("transfers", "--tenant", "other").stdout
+    assert "of all tenants and states" in operator.run_command("transfers", "--tenant", TENANT).stdout
+    assert operator.run_json("transfers", "--tenant", "other")["unlisted_count"] == 0
     source.send_files("--product", "order-7", "--name", "band", "-", input="x")
     assert [row["name"] for row in operator.run_json("transfers", "--contains", "order-7")["transfers"]] == ["band"]
     assert len(operator.run_json("transfers", "--contains", file_ids[0])["transfers"]) == 1
