@@ -72,7 +72,16 @@ void CommandRunner::handle_message(const OperationsMessage& message, TimePoint n
     if (!permit)
       return environment_.on_error(
           {permit.error().code, "ignored a command without a valid permit: " + permit.error().message});
-    issue_time = std::min(issue_time, environment_.read_wall_time() - (now - message.creation_time) - *permit);
+    const std::optional<TimePoint> min_send_time = find_min_send_time(as_byte_view(message.payload));
+    if (min_send_time == TimePoint()) {
+      commands::ClockReading reading;
+      reading.set_time_us(now.time_since_epoch() / 1us);
+      environment_.router.send_to_ground(OperationsTopic::Route, reading.SerializeAsString(), now);
+      return;
+    }
+    // The message's own age omits its time in the queues of the links, which a fade can make long.
+    const TimePoint send_time = std::min(message.creation_time, min_send_time.value_or(now));
+    issue_time = std::min(issue_time, environment_.read_wall_time() - (now - send_time) - *permit);
   }
   const bool is_guarded = is_deletion(command->body) &&
                           verify_deletion_guard(environment_.credentials, as_byte_view(message.payload), command->id);

@@ -100,6 +100,25 @@ bool has_start_mark(ByteView document) {
   return parse_protobuf<commands::Permit>(document).value_or(commands::Permit()).has_started();
 }
 
+bool needs_issue_time(const commands::Command& command) { return command.recover_spool().step() == "send-watched"; }
+
+std::string encode_min_send_time(TimePoint time) {
+  commands::Permit permit;
+  permit.set_min_send_time_us(time.time_since_epoch() / 1us);
+  return permit.SerializeAsString();
+}
+
+std::optional<TimePoint> find_min_send_time(ByteView document) {
+  const commands::Permit permit = parse_protobuf<commands::Permit>(document).value_or(commands::Permit());
+  if (!permit.has_min_send_time_us()) return std::nullopt;
+  return decode_time_point(permit.min_send_time_us());
+}
+
+TimePoint decode_time_point(std::uint64_t microseconds) {
+  constexpr std::uint64_t kMaxMicroseconds = std::uint64_t{1} << 51;  // 71 years.
+  return TimePoint(std::chrono::microseconds(std::min(microseconds, kMaxMicroseconds)));
+}
+
 bool is_long_running(const commands::Command& command) {
   return command.has_send_file() || command.has_upload_file() || is_recovery_copy(command);
 }

@@ -42,6 +42,14 @@ Result<> verify_deletion_guard(const SignatureVerifier& verifier, ByteView docum
 /// Returns the bytes that follow a permit if the satellite's journal has had the command.
 std::string encode_start_mark();
 bool has_start_mark(ByteView document);
+/// Returns true if the effect of `command` depends on the time of its signature, by the satellite's clock.
+bool needs_issue_time(const commands::Command& command);
+/// Returns the bytes that follow the permit of such a command. The ground has sent this copy at `time` or later, by the
+/// satellite's monotonic clock. TimePoint() requests a commands::ClockReading instead of starting the command.
+std::string encode_min_send_time(TimePoint time);
+std::optional<TimePoint> find_min_send_time(ByteView document);
+/// Limits `microseconds`, which come from another node, so that no arithmetic on the result overflows.
+TimePoint decode_time_point(std::uint64_t microseconds);
 /// Returns true if later commands need only wait for the start of `command`, not for its end.
 bool is_long_running(const commands::Command& command);
 /// Returns true if `command` cancels or discards a transfer or a product.

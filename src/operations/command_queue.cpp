@@ -17,6 +17,8 @@ constexpr std::size_t kMaxPendingCountPerNode = 256;
 constexpr std::size_t kMaxChunkReadCount = 256;
 /// The copies of a chunk request arrive within this time.
 constexpr Duration kMaxRequestCopyDelay = 1s;
+/// Exceeds the round trip and the interval between copies. Two clocks drift apart by milliseconds in this time.
+constexpr Duration kClockReadingLifetime = 30s;
 
 WallTime to_wall_time(std::uint64_t unix_time_ms) { return WallTime(std::chrono::milliseconds(unix_time_ms)); }
 
@@ -276,6 +278,7 @@ bool CommandQueue::needs_deletion_guard(const std::string& node_name) const {
 void CommandQueue::handle_message(const OperationsMessage& message, TimePoint now) {
   if (message.route.arrival_ports.empty()) return;
   update_route(message, now);
+  if (message.topic == OperationsTopic::Route) handle_clock_reading(message, now);
   if (message.topic == OperationsTopic::Summary) send_inquiries(message.route, now);
   if (message.topic == OperationsTopic::CommandReply) handle_reply(message, now);
   if (message.topic == OperationsTopic::ChunkRequest) handle_chunk_request(message, now);
@@ -292,6 +295,24 @@ void CommandQueue::update_route(const OperationsMessage& message, TimePoint now)
   destination.route_time = message.creation_time;
   destination.route_request_count = 0;
   if (!destination.transmissions.empty()) set_wake_time(message.route.node_name, now);
+}
+
+void CommandQueue::handle_clock_reading(const OperationsMessage& message, TimePoint now) {
+  commands::ClockReading reading;
+  if (!reading.ParseFromString(message.payload) || reading.time_us() == 0) return;
+  Destination& destination = destinations_.at(message.route.node_name);
+  const TimePoint time = decode_time_point(reading.time_us());
+  const TimePoint arrival_time = now - message.receive_delay;
+  // Of two readings, the one with the shorter delay gives the higher bound.
+  if (message.route.instance == destination.route.instance && time > get_min_satellite_time(destination, arrival_time))
+    destination.clock = {message.route.instance, time, arrival_time};
+}
+
+TimePoint CommandQueue::get_min_satellite_time(const Destination& destination, TimePoint now) {
+  const std::optional<SatelliteClock>& clock = destination.clock;
+  if (!clock || clock->instance != destination.route.instance || now - clock->arrival_time > kClockReadingLifetime)
+    return {};
+  return clock->reading + (now - clock->arrival_time);
 }
 
 void CommandQueue::send_inquiries(const NodeRoute& route, TimePoint now) {
@@ -523,6 +544,7 @@ bool CommandQueue::serve_destination(const std::string& node_name, TimePoint now
       if (is_deletion(body) && (body.has_needs_deletion_guard() || record.logged_rank))
         permit += sign_deletion_guard(environment_.credentials, transmission.id);
       if (record.has_requested_chunk) permit += encode_start_mark();
+      if (needs_issue_time(body)) permit += encode_min_send_time(get_min_satellite_time(destination, now));
       environment_.router.send_to_node(OperationsTopic::Command, record.document + permit, destination.route, now);
       transmission.send_time = now;
       transmission.retry_time = now + transmission.backoff.take_delay();

@@ -59,6 +59,11 @@ class CommandQueue final : public OperationsEndpoint {
   };
   /// The sequence number and the arrival index.
   using OrderKey = std::pair<std::uint64_t, std::uint64_t>;
+  struct SatelliteClock {
+    std::uint32_t instance = 0;
+    TimePoint reading;
+    TimePoint arrival_time;  // By this node's clock.
+  };
   struct Destination {
     std::map<OrderKey, Transmission> transmissions;  // The commands that are not final.
     // The IDs of the commands that copy spooled content, and of the deletions after them that have failed.
@@ -66,6 +71,7 @@ class CommandQueue final : public OperationsEndpoint {
     // For each command that has ended without a reply, how many more times the satellite is asked whether it has run.
     std::map<std::uint64_t, int> inquiry_counts;
     std::optional<NodeId> rotated_id;
+    std::optional<SatelliteClock> clock;
     NodeRoute route;
     TimePoint route_time = TimePoint::min();
     int route_request_count = 0;  // Since `route_time`.
@@ -92,6 +98,9 @@ class CommandQueue final : public OperationsEndpoint {
   void fail_command(CommandRecord record, const Error& error, TimePoint now);
 
   void update_route(const OperationsMessage& message, TimePoint now);
+  void handle_clock_reading(const OperationsMessage& message, TimePoint now);
+  /// Returns a lower bound for `now` by the satellite's monotonic clock, or TimePoint() without a recent reading.
+  static TimePoint get_min_satellite_time(const Destination& destination, TimePoint now);
   void send_inquiries(const NodeRoute& route, TimePoint now);
   void handle_reply(const OperationsMessage& message, TimePoint now);
   void handle_chunk_request(const OperationsMessage& message, TimePoint now);

@@ -116,6 +116,40 @@ TEST_F(OperationsTest, FastClockOfTheSignerDoesNotShortenTheAgeOfACommand) {
   EXPECT_LE(attempts.at(0).issue_time, WallTime() - 60s);  // The satellite's clock always reads WallTime().
 }
 
+TEST_F(OperationsTest, DelayOfACopyDoesNotPostponeTheIssueTimeOfADeclaration) {
+  // It takes the copies that arrive at the satellite, so that the test can delay one as a faded link does.
+  struct DelayingEndpoint final : OperationsEndpoint {
+    void handle_message(const OperationsMessage& /*message*/, TimePoint /*now*/) override {}
+    void handle_transit(OperationsMessage& message, TimePoint /*now*/) override {
+      if (message.topic != OperationsTopic::Command || !is_delaying) return;
+      messages.push_back(message);
+      message.topic = OperationsTopic::Search;
+    }
+    bool is_delaying = true;
+    std::vector<OperationsMessage> messages;
+  } endpoint;
+  processes[0]->router.add_endpoint(endpoint);
+  // Only the first command lacks a reading of the satellite's clock.
+  for (const std::size_t count : {1, 2}) {
+    endpoint.is_delaying = true;
+    commands::Command command = make_command(0);
+    command.mutable_recover_spool()->set_step("send-watched");
+    const TimePoint issue_time = mesh.now;
+    ASSERT_TRUE(submit_ordered_command(command));
+    run_for(5s);
+    endpoint.is_delaying = false;
+    OperationsMessage first_copy = std::exchange(endpoint.messages, {}).at(0);
+    first_copy.creation_time = mesh.now;
+    processes[0]->runner->handle_message(first_copy, mesh.now);
+    mesh.nodes[0].has_input = true;
+    ASSERT_TRUE(run_until([&] { return attempts.size() == count; }, 10s));
+    // The satellite's wall clock always reads WallTime().
+    const Duration age = WallTime() - attempts.back().issue_time;
+    EXPECT_NEAR(to_seconds(age), to_seconds(mesh.now - issue_time), 0.2);
+    run_for(1s);
+  }
+}
+
 TEST_F(OperationsTest, RestoreThatLacksOnlyResultsAndLogRequestsBlocksNoCommand) {
   set_downlink(0);
   const std::uint64_t id = submit_ordered_command(make_command(0)).value();

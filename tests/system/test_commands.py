@@ -6,6 +6,7 @@ import os
 import random
 import shutil
 import signal
+import time
 from typing import Any
 
 import pytest
@@ -362,6 +363,7 @@ def test_declaration_of_a_directory_omits_files_that_change_before_the_contact(
     directory.mkdir()
     for name in "finished", "rewritten":
         (directory / name).write_text(name)
+    time.sleep(1)  # Exceeds the delay from the satellite to the ground, by which the signature is dated earlier.
     command_id = operator.run_json("send-watched", "source", directory, "--no-wait")["id"]
     source.settings["watch"] = [{"directory": directory, "tenant": TENANT, "move": True}]
     source.start()
