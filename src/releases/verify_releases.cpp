@@ -1,4 +1,6 @@
 #include <atomic>
+#include <cctype>
+#include <mutex>
 #include <nlohmann/json.hpp>
 #include <tuple>
 
@@ -33,6 +35,32 @@ Result<> rename_into_tree(const std::string& temporary_path, const std::string& 
   return make_error(ErrorCode::AlreadyExists, "{} holds another file; fetch this one without --tree", path);
 }
 
+/// Returns whether the directory `parent`/`name` also has the name with the opposite case.
+Result<bool> has_case_alias(const std::string& parent, const std::string& name) {
+  std::string alias = name;
+  for (char& character : alias) {
+    const auto byte = static_cast<unsigned char>(character);
+    character = static_cast<char>(std::islower(byte) != 0 ? std::toupper(byte) : std::tolower(byte));
+  }
+  return alias == name ? false : get_posix_file_system().has_path(parent + "/" + alias);
+}
+
+/// Replaces an earlier copy, unless `path` may be that of a file ID that differs only in case.
+Result<> commit_copy(AtomicFileWriter copy, const std::string& path, const LedgerRecord& record,
+                     const std::string& output_directory) {
+  const FileKey& key = record.key.file;
+  ASSIGN_OR_RETURN(const bool has_alias, has_case_alias(output_directory + "/" + key.tenant, key.file_id));
+  if (!has_alias) return std::move(copy).commit_file(path);
+  static std::mutex mutex;  // Such a volume may lack an exclusive rename.
+  const std::lock_guard lock(mutex);
+  const auto existing_file = get_posix_file_system().open_file(path, OpenMode::Read);
+  if (existing_file && !verify_content(**existing_file, *record.release)) {
+    return make_error(ErrorCode::AlreadyExists,
+                      "{} holds another file, perhaps of an ID that differs only in case; use another --output", path);
+  }
+  return std::move(copy).commit_file(path);
+}
+
 /// The copy gets its name only when it is verified and durable.
 Result<> copy_content(File& file, const LedgerRecord& record, const ReleaseOptions& options) {
   const std::string& output_directory = *options.output_directory;
@@ -44,7 +72,7 @@ Result<> copy_content(File& file, const LedgerRecord& record, const ReleaseOptio
   ASSIGN_OR_RETURN(auto copy, AtomicFileWriter::create(file_system, temporary_path, OpenMode::CreateExclusive));
   RETURN_IF_ERROR(verify_content(file, *record.release, std::bind_front(&File::write_bytes, &copy.get_file())));
   RETURN_IF_ERROR(create_directories(file_system, get_parent_path(path)));
-  if (!options.is_tree) return std::move(copy).commit_file(path);
+  if (!options.is_tree) return commit_copy(std::move(copy), path, record, output_directory);
   RETURN_IF_ERROR(std::move(copy).release_file());
   Result<> result = rename_into_tree(temporary_path, path, *record.release);
   if (result) return file_system.sync_directory(get_parent_path(path));

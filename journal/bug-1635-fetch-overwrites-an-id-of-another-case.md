@@ -1,0 +1,8 @@
+# `releases fetch` overwrote a file whose ID differs only in case
+
+- **Found by:** the tester of the clients, a model, on FAT.
+- **Symptom:** the IDs `band-a` and `band-A` were both reported as OK, but one file remained.
+- **Cause:** without `--tree`, the directory of a file ID was taken to be its own, so any file there was replaced.
+- **Fix:** if that directory also exists under the opposite case, a different file is not replaced, and the fetch fails.
+- **Cost:** one lookup for each file. On such a volume, remove a damaged copy before you fetch it again. Two concurrent commands can still replace each other's file.
+- **Test:** `test_fetch_replaces_no_file_whose_id_differs_only_in_case`.
