@@ -17,7 +17,7 @@
   `test_listing_without_the_history_reports_a_lost_last_entry_of_an_earlier_version` is expected to fail.
 - **Cost:** after a restart, the collector makes about 70 reads for each tenant. If a tenant had fewer than 32 releases, it reads the earlier session's
   history once for all tenants, which is one read for 256 entries. Each listing of the operator now makes the same reads for each open chain.
-  Each log entry takes one more replacement of a record, which is three syncs or one PUT. A tenant's `usage --until` also fails for a loss after its period.
+  Each log entry takes one more replacement of a record, which is three syncs or one PUT; counted, not timed. A tenant's `usage --until` also fails for a loss after its period.
 - **Tests:** `test_listing_of_a_tenant_reports_a_lost_last_entry_without_its_ground_node`, `RepeatedReleaseCompletesTheHeadRecordAndNeverLowersIt`,
   `HeadRecordMarksNoLossIfItIsDamagedOrFromBeforeAnAdoption`, `test_listing_reports_a_lost_last_entry_without_its_ground_node`, `test_listing_reports_a_gap_once_and_then_a_lost_last_entry`,
   `test_adopted_store_that_lacked_its_last_log_entry_reports_no_loss`, `test_listing_reports_lost_last_entries_once_their_chain_is_closed` and `ReleaseLogTest.EveryCursorNoticesTheLossOfALongEnd`.

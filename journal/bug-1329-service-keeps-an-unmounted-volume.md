@@ -10,7 +10,8 @@
   path writable without a bind mount, so the only other change of the unit is to drop `ProtectSystem=strict`. Refusing every mount without a master would
   refuse a volume that is private on the host.
 - **Still open:** a second mount of the host in that peer group keeps the master, and an unmount before the process's first read looks like a private mount.
-  The mount table then shows nothing, and `ProtectProc=invisible` hides the host's. Naming the mount point's parent avoids both.
+  The mount table then shows nothing, and `ProtectProc=invisible` hides the host's. With a second mount, the service's lines of mountinfo were
+  compared before and after the unmount, and were identical. One history must copy and the other must wait, so no check in the process can serve both. Naming the mount point's parent avoids both.
 - **Cost:** one read of the mount table for each check of the destination, and two a second. An unmount, or `mount --make-private`, restarts the service.
 - **Tests:** `test_running_delivery_copies_nothing_after_an_unmount` and `test_delivery_service_exits_after_an_unmount`, with mounts that `unshare` makes; systemd
   itself was not run. One case of the first, and one of `test_service_delivers_nothing_after_an_unmount`, are expected to fail.

@@ -13,6 +13,8 @@
   extracted store equals a complete backup from just before that copy, which must be delivered. Only the cursor is known to be back, so it would have to be
   rewritten before each publication. The same holds if a gap of the partly extracted log leads to a file.
   `test_interrupted_delivery_that_resumes_during_a_restore_repeats_no_file` is expected to fail.
+- **A failed attempt:** a copy waited while the tenant had a cursor but no directory of records. That passed the open test, but
+  `test_retry_that_starts_during_a_restore_repeats_no_file` then delivered nothing after a failed first copy, which leaves the same state. It also misses a partly extracted directory.
 - **Cost:** one more read for each step, two for each failed try, and one write for each failed file with a copy. If a backup has the entry but not the
   record, the file needs `--again`.
 - **Tests:** `DeliveryLoopTest.DeliveryWaitsWhileARestoreLacksItsRecords`, `test_delivery_that_starts_during_a_restore_repeats_no_file`,
