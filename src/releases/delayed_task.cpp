@@ -39,7 +39,8 @@ Result<bool> DelayedTask::advance_queue(TimePoint now, WallTime wall_time) {
     if (is_in_failed_store(file_id)) continue;  // Its record would seem to be gone.
     const Result<bool> result =
         context_.store.read_record({context_.tenant, file_id}).and_then([&](const auto& record) {
-          return record && record->release ? try_action(*record, wall_time) : true;  // A restored store may lack it.
+          if (record && record->release) return try_action(*record, wall_time);
+          return context_.check_file_store(file_id).map([] { return true; });  // A restored store may lack it.
         });
     if (check_outcome(file_id, result)) finished_keys.push_back(queue_directory_ + "/" + file_id);
   }
@@ -81,8 +82,10 @@ Result<bool> DelayedTask::try_action(const LedgerRecord& record, WallTime wall_t
   const std::string retry_key = get_retry_queue_directory(context_.tenant) + "/" + record.key.file.file_id;
   ASSIGN_OR_RETURN(const bool awaits_retry,
                    settings_.waits_for_retries ? context_.records.has_entry(retry_key) : false);
-  if (!awaits_retry) RETURN_IF_ERROR(settings_.apply_action(record));
-  return !awaits_retry;
+  if (awaits_retry) return false;
+  RETURN_IF_ERROR(settings_.apply_action(record));
+  // An action finds nothing to do in a store that has just been unmounted.
+  return context_.check_file_store(record.key.file.file_id).map([] { return true; });
 }
 
 bool DelayedTask::check_outcome(const std::string& file_id, const Result<bool>& result) const {

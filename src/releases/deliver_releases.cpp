@@ -157,7 +157,7 @@ Result<> deliver_releases(const ReleaseOptions& options) {
   StoreProbes probes(options.stores);
   std::function<Result<>(std::size_t)> probe_store;
   if (options.should_follow) probe_store = std::bind_front(&StoreProbes::probe_store, &probes);
-  ASSIGN_OR_RETURN(const auto store, open_selected_store(store_options, probe_store));
+  ASSIGN_OR_RETURN(const auto store, open_selected_store(store_options));
   ASSIGN_OR_RETURN(const auto records, open_store_backend(options.stores[0], {.seed = draw_secure_seed()}));
   SharedStoreCheck check;
   ASSIGN_OR_RETURN(check.check, StoreCheck::open(*records));

@@ -369,7 +369,7 @@ Result<> DeliveryLoop::enqueue_late_releases() {
     ASSIGN_OR_RETURN(const auto file_ids, backend.list_entries(directory));
     for (const std::string& file_id : file_ids) {
       const auto record = read_published_record(context_.store, {context_.tenant, file_id});
-      if (!record || !context_.store.open_release(*record)) continue;
+      if (!record || !context_.store.open_release(*record) || !context_.check_file_store(file_id)) continue;
       RETURN_IF_ERROR(context_.enqueue_files(queue_directory_, {&file_id, 1}).and_then(context_.check_store));
       RETURN_IF_ERROR(backend.remove_record(fmt::format("{}/{}", directory, file_id)));
     }

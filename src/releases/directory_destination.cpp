@@ -38,7 +38,8 @@ constexpr std::size_t kMaxRefusedPathCount = 4096;
 /// Returns the code for the errno of a call that has tried to create a name.
 ErrorCode get_creation_error_code() {
   if (errno == EINVAL || errno == EILSEQ) return ErrorCode::InvalidArgument;
-  const bool is_occupied = errno == EEXIST || errno == EXDEV || errno == ENOTDIR || errno == ELOOP;
+  if (errno == EXDEV) return ErrorCode::Conflict;
+  const bool is_occupied = errno == EEXIST || errno == ENOTDIR || errno == ELOOP;
   return is_occupied ? ErrorCode::AlreadyExists : ErrorCode::Io;
 }
 
@@ -120,7 +121,7 @@ Result<FileDescriptor> open_parent_directory(const FileDescriptor& root, const s
 }
 
 bool is_access_denied(const std::string& path, int mode) {
-  return ::access(path.c_str(), mode) != 0 && errno == EACCES;
+  return ::access(path.c_str(), mode) != 0 && (errno == EACCES || errno == EPERM);  // EPERM: it is immutable.
 }
 
 /// Returns whether `path` exists, but is no directory that this process can read and write.
@@ -135,7 +136,17 @@ bool is_tombstone(const std::string& path) {
   return ::lstat(path.c_str(), &status) == 0 && S_ISCHR(status.st_mode) && status.st_rdev == 0;
 }
 
-/// Fails with AlreadyExists if `path` exists or is on another mount, and with InvalidArgument if its name is refused.
+bool is_same_directory(const FileDescriptor& directory, const FileDescriptor& other) {
+  const auto read_identity = [](const FileDescriptor& descriptor) {
+    struct statx status{};
+    ::statx(descriptor.get(), "", AT_EMPTY_PATH, STATX_INO | STATX_MNT_ID, &status);
+    return std::tuple{status.stx_mnt_id, status.stx_dev_major, status.stx_dev_minor, status.stx_ino};
+  };
+  return read_identity(directory) == read_identity(other);
+}
+
+/// Fails with AlreadyExists if `path` exists, with Conflict if it is on another mount or has another directory quota,
+/// and with InvalidArgument if its name is refused.
 Result<> move_staged_copy(const std::string& staged_path, const std::string& path) {
   if (::renameat2(AT_FDCWD, staged_path.c_str(), AT_FDCWD, path.c_str(), RENAME_NOREPLACE) == 0) return {};
   if (errno != EINVAL && errno != ENOSYS)
@@ -145,8 +156,13 @@ Result<> move_staged_copy(const std::string& staged_path, const std::string& pat
   const std::string linked_path = staged_path + kLinkedSuffix;
   RETURN_IF_ERROR(file_system.rename_path(staged_path, linked_path));
   Result<> result;
-  if (::link(linked_path.c_str(), path.c_str()) != 0)
+  if (::link(linked_path.c_str(), path.c_str()) != 0) {
+    const bool lacks_links = errno == EPERM;
     result = make_errno_error(get_creation_error_code(), "cannot link {} to {}", linked_path, path);
+    // FAT has no links, but it has the flag, so the first rename has failed for its name.
+    if (lacks_links && ::renameat2(AT_FDCWD, linked_path.c_str(), AT_FDCWD, staged_path.c_str(), RENAME_NOREPLACE) == 0)
+      return make_error(ErrorCode::InvalidArgument, "the volume refuses the name {}", path);
+  }
   RETURN_IF_ERROR(result ? file_system.remove_path(linked_path) : file_system.rename_path(linked_path, staged_path));
   return result;
 }
@@ -272,7 +288,9 @@ class DirectoryDestination final : public Destination {
       return (mode ? expose_staged_copy(staged.path, target_path, *mode) : move_staged_copy(staged.path, target_path))
           .and_then([&] { return sync_descriptor(parent); });
     });
-    if (!result && result.error().code == ErrorCode::InvalidArgument) {
+    const bool crosses_devices = !result && result.error().code == ErrorCode::Conflict;
+    if (crosses_devices && staging_root && !is_same_directory(*staging_root, root)) return CopyOutcome::Refused;
+    if (crosses_devices || (!result && result.error().code == ErrorCode::InvalidArgument)) {
       const std::lock_guard lock(mutex_);
       if (refused_paths_.size() == kMaxRefusedPathCount) refused_paths_.clear();
       refused_paths_.insert(path);
@@ -353,6 +371,11 @@ class DirectoryDestination final : public Destination {
 
   /// The descriptor stays on the checked volume, even if that is unmounted later.
   [[nodiscard]] Result<FileDescriptor> open_root() const {
+    // An NFS client keeps a name that the server has replaced until it has new attributes of the parent.
+    for (const std::string& parent_path : {get_parent_path(root_), root_ + "/.."}) {
+      struct statx status{};
+      ::statx(AT_FDCWD, parent_path.c_str(), AT_STATX_FORCE_SYNC, STATX_MTIME, &status);
+    }
     FileDescriptor root(::open(root_.c_str(), kDirectoryFlags));
     if (!root) return make_write_error();
     std::error_code error;
@@ -376,7 +399,7 @@ class DirectoryDestination final : public Destination {
   const std::optional<uid_t> staging_owner_;
   StagingRoots staging_roots_;
   std::mutex mutex_;
-  /// A volume with the naming rules of Windows refuses these, but no lookup shows that.
+  /// The naming rules of Windows, or a directory quota, refuse these, but no lookup shows that.
   std::set<std::string, std::less<>> refused_paths_;
 };
 

@@ -6,20 +6,12 @@
 #include "base/field_parser.hpp"
 #include "base/json_text.hpp"
 #include "storage/naming/product_metadata.hpp"
-#include "storage/rollback_detection/store_check.hpp"
 
 namespace crossflow {
 namespace {
 
 /// Has a permanent, empty record for each complete product whose other records have expired.
 std::string get_expired_product_directory(const std::string& tenant) { return "delivery-products/" + tenant; }
-
-/// Fails unless the store of `key` is present. An unmounted store lacks every record.
-Result<> check_file_store(DeliveryStore& store, const FileKey& key) {
-  return store.get_store(store.get_store_index(key)).access_records([](StoreBackend& backend) {
-    return StoreCheck::open(backend).map([](const auto& /*check*/) {});
-  });
-}
 
 /// `replaced_ids` maps a file ID to the one that it replaces, and `names` to its name. A file that was not delivered
 /// can have replaced a member itself, so its replacement counts as one with any member of the same name.
@@ -72,7 +64,7 @@ Result<> ProductEvents::read_members(const Product& product, std::size_t min_fil
   std::map<std::string, std::string> names;
   for (const std::string& file_id : members.file_ids) {
     ASSIGN_OR_RETURN(const auto record, context_.store.read_record({context_.tenant, file_id}));
-    if (!record) RETURN_IF_ERROR(check_file_store(context_.store, {context_.tenant, file_id}));
+    if (!record) RETURN_IF_ERROR(context_.check_file_store(file_id));
     if (!record || !record->release) continue;  // The tenant has had it, although a restored store lacks it.
     const ReleaseInfo& release = *record->release;
     members.product =

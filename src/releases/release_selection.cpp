@@ -34,8 +34,7 @@ Result<> visit_distinct_file_ids(StoreBackend& backend, const std::string& tenan
 
 }  // namespace
 
-Result<std::unique_ptr<DeliveryStore>> open_selected_store(const ReleaseOptions& options,
-                                                           const std::function<Result<>(std::size_t)>& probe_store) {
+Result<std::unique_ptr<DeliveryStore>> open_selected_store(const ReleaseOptions& options) {
   if (options.stores.empty()) {
     return make_error(ErrorCode::InvalidArgument, "name the delivery store with --store or CROSSFLOW_STORE");
   }
@@ -44,12 +43,8 @@ Result<std::unique_ptr<DeliveryStore>> open_selected_store(const ReleaseOptions&
   std::vector<std::unique_ptr<DeliveryStore>> stores;
   for (const std::string& location : options.stores) {
     ASSIGN_OR_RETURN(auto backend, open_store_backend(location, settings));
-    // A ReleaseFeed repeats this check before it reads a store.
-    const bool is_skipped = probe_store && !stores.empty() && !probe_store(stores.size());
-    const Result<> format =
-        is_skipped ? Result<>()
-                   : open_store_format(*backend, {stores.size(), options.stores.size()}, /*is_read_only=*/true);
-    if (stores.empty() || (!format && format.error().code == ErrorCode::InvalidArgument)) RETURN_IF_ERROR(format);
+    // A ReleaseFeed checks each other store before it reads that store.
+    if (stores.empty()) RETURN_IF_ERROR(open_store_format(*backend, {0, options.stores.size()}, /*is_read_only=*/true));
     stores.push_back(make_backend_store(std::move(backend), settings));
   }
   return combine_stores(std::move(stores));

@@ -11,9 +11,8 @@ namespace crossflow {
 /// record once, so one of these listings has it even if a ground node and an operator both compact.
 inline constexpr int kListingCount = 3;
 
-/// With options.tolerates_failed_stores, it skips each further store whose index fails the optional `probe_store`.
-Result<std::unique_ptr<DeliveryStore>> open_selected_store(
-    const ReleaseOptions& options, const std::function<Result<>(std::size_t)>& probe_store = {});
+/// With options.tolerates_failed_stores, it checks only the first store.
+Result<std::unique_ptr<DeliveryStore>> open_selected_store(const ReleaseOptions& options);
 /// Fails with NotFound if the file ID is unknown or not published yet, and with Conflict if it was cancelled.
 Result<LedgerRecord> read_published_record(DeliveryStore& store, const FileKey& key);
 /// Returns the manifest with its `location`, as one line of JSON.

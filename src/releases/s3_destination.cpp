@@ -25,11 +25,12 @@ class S3Destination final : public Destination {
 
   Result<bool> has_path(const std::string& path) override {
     if (get_key(path).size() >= kMaxKeyBytes) return true;
-    // MinIO accepts a key below an object, and then omits it from lists.
+    // MinIO accepts a key below an object or a delete marker, and then omits it from lists.
     for (std::string ancestor = path; ancestor != "."; ancestor = get_parent_path(ancestor)) {
-      Result<bool> exists = probe_existence({.method = "HEAD", .key = get_key(ancestor)});
-      if (has_error_text(exists, "HTTP 400") && is_name_refused(ancestor)) return true;
-      if (exists != false) return exists;
+      const Result<S3Response> response = client_.send_request({.method = "HEAD", .key = get_key(ancestor)});
+      if (response || (has_error_text(response, "HTTP 400") && is_name_refused(ancestor))) return true;
+      if (response.error().code != ErrorCode::NotFound) return tl::make_unexpected(response.error());
+      if (ancestor != path && response.error().message.ends_with(kDeleteMarkerSuffix)) return true;
     }
     return probe_existence(
         {.method = "GET", .query = {{"list-type", "2"}, {"max-keys", "1"}, {"prefix", get_key(path) + "/"}}}, "<Key>");

@@ -8,6 +8,7 @@
 #include "crypto/sha256.hpp"
 #include "releases/product_events.hpp"
 #include "releases/release_selection.hpp"
+#include "storage/store/store_identity.hpp"
 
 namespace crossflow {
 namespace {
@@ -67,6 +68,15 @@ Result<CopyRecord> parse_copy_record(std::string_view text) {
   } catch (const Json::exception& exception) {
     return make_error(ErrorCode::Corrupt, "invalid copy record: {}", exception.what());
   }
+}
+
+Result<> DeliveryContext::check_file_store(const std::string& file_id) const {
+  const StorePosition position{store.get_store_index({tenant, file_id}), store.get_store_count()};
+  if (position.index == 0) return {};
+  const Result<> result = store.get_store(position.index).access_records([&](StoreBackend& backend) {
+    return open_store_format(backend, position, /*is_read_only=*/true);
+  });
+  return result ? result : make_error(ErrorCode::Unavailable, "{}", result.error().message);
 }
 
 Result<bool> DeliveryContext::awaits_delivery(const std::string& file_id, const LedgerRecord* logged_record) const {
@@ -414,6 +424,8 @@ Result<> TenantDelivery::expire_records(const LedgerRecord& record) {
     keys.resize(1);
   } else if (content.error().code != ErrorCode::NotFound) {
     return tl::make_unexpected(content.error());
+  } else {
+    RETURN_IF_ERROR(context_.check_file_store(record.key.file.file_id));
   }
   return records_.remove_records(keys);
 }

@@ -37,6 +37,9 @@ struct DeliveryContext {
   [[nodiscard]] Result<> commit_records() const {
     return ignore_error(ErrorCode::NotFound, records.sync_records("deliveries/" + tenant)).and_then(check_store);
   }
+  /// Fails if the store of the file is a later one that is absent or at a wrong position. Such a store lacks every
+  /// record and file, and check_store covers only the first.
+  [[nodiscard]] Result<> check_file_store(const std::string& file_id) const;
   /// Returns false if the file is delivered, or if its content is gone. `logged_record` locates the content if the
   /// ledger's record is lost or unreadable.
   [[nodiscard]] Result<bool> awaits_delivery(const std::string& file_id,

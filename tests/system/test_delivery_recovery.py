@@ -327,7 +327,8 @@ def start_two_stores(fleet, monkeypatch):
     return site, stores
 
 
-def test_replacement_in_a_failed_store_is_no_further_member(fleet, monkeypatch):
+@pytest.mark.parametrize("has_wrong_store", [False, True])
+def test_replacement_in_a_failed_store_is_no_further_member(fleet, monkeypatch, has_wrong_store):
     site, stores = start_two_stores(fleet, monkeypatch)
     arguments = [*DELIVER_COMMAND[1:3], "--store", stores[0], "--store", stores[1], *DELIVER_COMMAND[5:-1], site.inbox]
     metadata = "--metadata", "crossflow.product=order", "--metadata", "crossflow.product_file_count=3"
@@ -337,7 +338,11 @@ def test_replacement_in_a_failed_store_is_no_further_member(fleet, monkeypatch):
     site.ground.stop()
     assert os.listdir(stores[1] / TENANT) == ["1"]
     stores[1].rename(fleet.directory / "unmounted")
-    assert "completed" not in run_crossflow(*arguments, exit_code=5).stdout and (site.inbox / "order/2").exists()
+    if has_wrong_store:
+        shutil.copytree(stores[0], stores[1])
+    output = run_crossflow(*arguments, exit_code=2 if has_wrong_store else 5).stdout
+    assert "completed" not in output and (site.inbox / "order/2").exists()
+    shutil.rmtree(stores[1], ignore_errors=True)
     (fleet.directory / "unmounted").rename(stores[1])
     assert "completed" not in run_crossflow(*arguments).stdout
 
@@ -510,13 +515,12 @@ def send_to_two_stores(fleet, monkeypatch):
                           site.inbox, "--remove-after", "0s"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the start refuses a store of another position")
 def test_wrong_second_store_delays_no_file_of_the_first(fleet, monkeypatch):
     site, stores, command = send_to_two_stores(fleet, monkeypatch)
     file_ids = list_stored_ids(site)
     shutil.rmtree(stores[1])
     shutil.copytree(stores[0], stores[1])
-    subprocess.run(command)
+    assert subprocess.run(command).returncode == 2
     assert sorted(os.listdir(site.inbox)) == file_ids
 
 

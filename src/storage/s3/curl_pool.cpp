@@ -89,6 +89,7 @@ class CurlTransfer {
     response_.modification_time_s =
         std::max<std::time_t>(curl_getdate(get_header("Last-Modified").c_str(), nullptr), 0);
     response_.has_request_id = !get_header("x-amz-request-id").empty();
+    response_.is_delete_marker = get_header("x-amz-delete-marker") == "true";
     response_.was_repeated = try_count_ > 1;
     return std::move(response_);
   }

@@ -33,6 +33,7 @@ struct CurlResponse {
   std::string entity_tag;
   std::int64_t modification_time_s = 0;  ///< Last-Modified as a Unix time, or 0.
   bool has_request_id = false;           ///< It has the header x-amz-request-id.
+  bool is_delete_marker = false;         ///< It has the header x-amz-delete-marker: true.
   std::chrono::seconds retry_after{};
   bool was_repeated = false;  ///< An earlier try may have taken effect too.
 };

@@ -166,8 +166,11 @@ std::vector<Result<S3Response>> S3Client::send_requests(std::span<const S3Reques
               "{} {}{}/{} got HTTP {} without x-amz-request-id, and no list confirms it, so it may be a gateway's page",
               requests[index].method, kS3Scheme, settings_.bucket, requests[index].key, response.status);
         }
-        if (requests[index].method == "HEAD" && response.status == 404)
-          return tl::make_unexpected(fetch_absence_error(requests[index].key, *credentials));
+        if (requests[index].method == "HEAD" && response.status == 404) {
+          Error error = fetch_absence_error(requests[index].key, *credentials);
+          if (response.is_delete_marker) error.message += kDeleteMarkerSuffix;
+          return tl::make_unexpected(std::move(error));
+        }
         return check_response(requests[index], settings_.bucket, std::move(response));
       });
       if (responses[index]) continue;

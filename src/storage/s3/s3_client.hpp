@@ -9,6 +9,9 @@
 
 namespace crossflow {
 
+/// Ends the message of a failed HEAD request if the key's latest version is a delete marker.
+inline constexpr std::string_view kDeleteMarkerSuffix = " (a delete marker)";
+
 struct S3Request {
   std::string method;
   std::string key;  ///< Empty for a request about the bucket.

@@ -1,0 +1,8 @@
+# Copies kept arriving in a destination that was renamed on its NFS server
+
+- **Found by:** the tester of the clients, a model.
+- **Symptom:** a file that was sent 5 s after `mv inbox batch; mkdir inbox` landed in `batch/`, was reported as in `inbox/`, and was removed from the store.
+- **Cause:** the client trusts a cached name for as long as it trusts the attributes of its parent, which is up to 60 s.
+- **Fix:** each use of the destination first fetches the parent's attributes, with `AT_STATX_FORCE_SYNC`.
+- **Cost:** two more calls of `statx` for each use, which are round trips on NFS. A directory above the destination that is renamed on the server stays cached.
+- **Test:** `test_parent_of_the_destination_is_revalidated` checks the call. The tester's case uses the kernel's NFS under User-mode Linux.
