@@ -4,13 +4,15 @@ import json
 import re
 import shutil
 import socket
+import subprocess
+import time
 import urllib.request
 
 import pytest
 import yaml
 
 from fleet_operator import Operator
-from local_fleet import REPOSITORY, TENANT, LocalFleet, find_free_port, link_nodes, run_crossflow, wait_until
+from local_fleet import BINARY, REPOSITORY, TENANT, LocalFleet, find_free_port, link_nodes, run_crossflow, wait_until
 
 SCHEMAS = yaml.safe_load((REPOSITORY / "docs/openapi.yaml").read_text())["components"]["schemas"]
 
@@ -105,6 +107,41 @@ def replace_ground_node(fleet: LocalFleet, silent_name: str) -> None:
         node.stop()
     shutil.rmtree(fleet.directory / "ground")
     ground.start()
+
+
+def test_procedure_for_a_new_ca_leaves_no_report_with_an_old_id(fleet: LocalFleet) -> None:
+    fleet.add_chain()
+    fleet.start_nodes()
+    ground, operator = fleet.nodes["ground"], Operator(fleet)
+    fleet.nodes["source"].send_files("--wait", "-", input="x")  # An empty store cannot be adopted.
+    record_path = fleet.store_directory / ".crossflow/commands/telemetry.1/ground"
+    for path in fleet.directory / "ground/telemetry.1", record_path:
+        wait_until(lambda: path.exists() and b"source" in path.read_bytes(), 30)
+    for node in fleet.nodes.values():
+        node.stop()
+    shutil.rmtree(fleet.directory / "keys")
+    run_crossflow("keys", "init", "--keys", fleet.directory / "keys")
+    for name in "station", "ground":
+        fleet.issue_keys(name, name)
+        shutil.rmtree(fleet.directory / name / "fleet", ignore_errors=True)
+    # The paths come from the manual.
+    procedure = (REPOSITORY / "docs/recovery.md").read_text().split("For `ca.key`:")[1].split("\n\n")[0]
+    if "`STATE_DIRECTORY/telemetry.1`" in procedure:
+        (fleet.directory / "ground/telemetry.1").unlink()
+    if "`.crossflow/commands/telemetry.1`" in procedure:
+        shutil.rmtree(record_path.parent)
+    start_time = time.time()
+    for name in "station", "ground":
+        fleet.nodes[name].start()
+    adoption = [BINARY, "store", "adopt", "--socket", ground.socket_path]
+
+    def has_new_record() -> bool:
+        """The node writes its record only after it has read the previous one."""
+        subprocess.run(adoption, capture_output=True)  # It fails until the node has refused the store.
+        return record_path.exists() and record_path.stat().st_mtime > start_time
+
+    wait_until(has_new_record, 30)
+    assert "source" not in operator.run_command("status").stdout.split()
 
 
 def test_replaced_ground_node_counts_the_transfers_that_it_cannot_list(fleet: LocalFleet) -> None:
