@@ -18,7 +18,13 @@ std::string format_replacement_line(const Credentials& configured) {
 
 std::array<std::string, 2> get_copy_paths(const NodeConfiguration& configuration) {
   const std::filesystem::path path = configuration.operations.rotated_key_file;
-  return {path, configuration.state_directory / path.filename()};
+  const std::filesystem::path second_path = configuration.state_directory / path.filename();
+  const CredentialFiles& files = configuration.credential_files;
+  for (const std::filesystem::path& configured : {files.private_key, files.certificate, files.ca_certificate}) {
+    if (std::error_code error; std::filesystem::equivalent(second_path, configured, error))
+      return {path, second_path.string() + ".rotated"};
+  }
+  return {path, second_path};
 }
 
 /// Returns the newest intact copy, or else the configured credentials without file contents.

@@ -28,6 +28,23 @@ Result<> check_same_node(const NodeIdentity& current, const NodeIdentity& next) 
                     next.name, to_string(current.role), current.name);
 }
 
+/// The restart within the process keeps the state directory. A new key is stored for the running configuration, so
+/// the next start must look for it in the same file, and for the same certificate.
+Result<> check_same_paths(const NodeConfiguration& running, const NodeConfiguration& next, bool is_key_change) {
+  for (const auto& [key, is_changed] :
+       {std::pair("state_directory", next.state_directory != running.state_directory),
+        std::pair("state_mount_point", next.state_mount_point != running.state_mount_point),
+        std::pair("operations.rotated_key_file",
+                  is_key_change && next.operations.rotated_key_file != running.operations.rotated_key_file),
+        std::pair("keys.certificate",
+                  is_key_change && next.credential_files.certificate != running.credential_files.certificate)}) {
+    if (is_changed)
+      return make_error(ErrorCode::Conflict, "{} has changed the path of {}; restart the node first",
+                        next.path.string(), key);
+  }
+  return {};
+}
+
 /// Returns the index in `source` of each port of `target`, or nullopt if `source` lacks that port. Ports match by both
 /// addresses, and the remaining ones by `peer`. Among equal candidates, the same index has priority.
 std::vector<std::optional<std::size_t>> match_ports(const NodeConfiguration& source, const NodeConfiguration& target) {
@@ -84,6 +101,17 @@ void ChangeSupervisor::prepare_start(const std::string& state_directory, TimePoi
   status_ = ignore_error(ErrorCode::NotFound, apply_stored_overrides()).map_error([&](const Error& error) {
     return Error{error.code, fmt::format("the node ignores {}: {}", overrides_path_, error.message)};
   });
+  if (status_) status_ = store_missing_overrides(state_directory);
+}
+
+Result<> ChangeSupervisor::store_missing_overrides(const std::string& state_directory) const {
+  if (std::error_code error; overrides_.empty() || !std::filesystem::is_directory(state_directory, error) ||
+                             get_posix_file_system().has_path(overrides_path_).value_or(true))
+    return {};
+  return replace_file(get_posix_file_system(), overrides_path_, as_byte_view(format_overrides(overrides_)))
+      .map_error([](const Error& error) {
+        return Error{error.code, "the next start loses the values of 'fleet set': " + error.message};
+      });
 }
 
 Result<> ChangeSupervisor::apply_stored_overrides() {
@@ -165,6 +193,8 @@ Result<> ChangeSupervisor::request_change(PendingChange change) {
   }
   ASSIGN_OR_RETURN(change.configuration,
                    load_node_configuration(configuration_.path, driver_, format_overrides(change.overrides)));
+  RETURN_IF_ERROR(
+      check_same_paths(configuration_, change.configuration, /*is_key_change=*/change.credentials != nullptr));
   // The restart applies the whole file, so it must also apply the certificates that the file names.
   const auto is_certificate_key = [](const std::string& key) { return key.starts_with("keys."); };
   if (!change.credentials &&

@@ -25,7 +25,7 @@ class ChangeSupervisor {
   [[nodiscard]] bool needs_restart(TimePoint now) const;
   /// Returns true if a change may have caused `error`, so that the node should start again.
   bool handle_start_failure(const Error& error);
-  /// Fails while the node ignores its stored overrides.
+  /// Fails while the node ignores its stored overrides, or cannot store them.
   [[nodiscard]] Result<> get_status() const;
   /// Reads the configuration file with the overrides in effect.
   [[nodiscard]] Result<NodeConfiguration> load_configuration() const;
@@ -55,6 +55,8 @@ class ChangeSupervisor {
   Result<> request_change(PendingChange change);
   void swap_change_values();
   Result<> apply_stored_overrides();
+  /// Gives an adopted state directory the confirmed overrides that the node is running with.
+  Result<> store_missing_overrides(const std::string& state_directory) const;
 
   NodeConfiguration& configuration_;
   std::unique_ptr<Credentials>& credentials_;

@@ -1,0 +1,69 @@
+"""The next start must find what a remote change has stored, whichever paths the configuration file has."""
+
+import shutil
+
+import pytest
+
+from fleet_operator import configure_commanded_fleet, start_commanded_fleet
+from local_fleet import LocalFleet, wait_until
+
+
+@pytest.mark.parametrize("key", ["state_directory", "state_mount_point"])
+def test_change_is_refused_while_the_file_moves_the_state(fleet: LocalFleet, key: str) -> None:
+    configure_commanded_fleet(fleet)
+    operator, source = start_commanded_fleet(fleet), fleet.nodes["source"]
+    source.settings[key] = "other" if key == "state_directory" else "/"
+    source.write_configuration()
+    assert key in operator.run_command("set", "source", "spool_bytes=5000000000", exit_code=6).stderr
+    assert key in operator.run_command("rotate-key", "source", "--timeout", "20", exit_code=6).stderr
+
+
+@pytest.mark.parametrize(("table", "key"), [("operations", "rotated_key_file"), ("keys", "certificate")])
+def test_rotation_is_refused_until_a_new_key_path_applies(fleet: LocalFleet, table: str, key: str) -> None:
+    configure_commanded_fleet(fleet)
+    operator, source = start_commanded_fleet(fleet), fleet.nodes["source"]
+    if key == "certificate":
+        shutil.copy(fleet.directory / "keys/source.crt", fleet.directory / "moved")
+    source.settings[table][key] = "moved"
+    source.write_configuration()
+    assert key in operator.run_command("rotate-key", "source", exit_code=6).stderr
+    operator.run_command("set", "source", "spool_bytes=5000000000")
+    operator.run_command("rotate-key", "source")
+    source.stop()
+    source.start()
+    operator.run_command("logs", "source")
+
+
+def test_rotation_keeps_a_configured_key_in_the_state_directory(fleet: LocalFleet) -> None:
+    configure_commanded_fleet(fleet)
+    source = fleet.nodes["source"]
+    (fleet.directory / "source").mkdir(mode=0o700, exist_ok=True)
+    key_path = fleet.directory / "source/source.key"
+    shutil.copy(fleet.directory / "keys/source.key", key_path)
+    source.settings["keys"]["private_key"] = key_path
+    source.settings["operations"]["rotated_key_file"] = "source.key"
+    operator = start_commanded_fleet(fleet)
+    configured_key = key_path.read_bytes()
+    operator.run_command("rotate-key", "source")
+    assert key_path.read_bytes() == configured_key
+    source.stop()
+    (fleet.directory / "source.key").unlink()  # The second copy must suffice.
+    source.start()
+    operator.run_command("logs", "source")
+
+
+def test_adopted_state_directory_gets_the_running_settings(fleet: LocalFleet) -> None:
+    configure_commanded_fleet(fleet)
+    source, state_directory = fleet.nodes["source"], fleet.directory / "state"
+    source.socket_path.parent.mkdir()
+    source.settings |= {"state_directory": state_directory, "api": {"socket": source.socket_path}}
+    operator = start_commanded_fleet(fleet)
+    operator.run_command("set", "source", "spool_bytes=5000000000")
+    wait_until((fleet.directory / ".source.toml.binding").exists)
+    state_directory.rename(fleet.directory / "lost")
+    state_directory.mkdir()
+    wait_until(lambda: operator.get_node("source")["journal_id"] in (None, "", "0" * 16), 30)
+    assert not (state_directory / "settings.toml").exists()
+    operator.run_command("adopt-spool", "source")
+    wait_until((state_directory / "settings.toml").exists, 20)
+    assert "5000000000" in (state_directory / "settings.toml").read_text()
