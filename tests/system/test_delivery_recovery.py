@@ -524,6 +524,15 @@ def test_wrong_second_store_delays_no_file_of_the_first(fleet, monkeypatch):
     assert sorted(os.listdir(site.inbox)) == file_ids
 
 
+def test_wrong_second_store_keeps_its_late_releases(fleet, monkeypatch):
+    _, stores, command = send_to_two_stores(fleet, monkeypatch)
+    entry_path = stores[1] / ".crossflow/late-releases" / TENANT / min(os.listdir(stores[1] / TENANT))
+    entry_path.parent.mkdir(parents=True)
+    entry_path.write_text("\n")
+    shutil.copy(stores[0] / ".crossflow/format", stores[1] / ".crossflow")
+    assert subprocess.run(command).returncode == 2 and entry_path.exists()
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="one thread removes the files of all stores")
 def test_hung_removal_in_the_second_store_delays_no_file_of_the_first(fleet, monkeypatch):
     site, stores, command = send_to_two_stores(fleet, monkeypatch)
