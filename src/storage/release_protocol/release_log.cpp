@@ -49,6 +49,17 @@ Result<bool> is_early_entry(StoreBackend& backend, const std::string& tenant, co
   return true;
 }
 
+/// Returns whether the closed chain lacks its last entry, and its head record dates all releases before `start_time`.
+Result<bool> has_early_lost_end(StoreBackend& backend, const std::string& tenant, const LogChain& entry,
+                                WallTime start_time) {
+  if (!entry.end_number) return false;
+  ASSIGN_OR_RETURN(const bool has_entry, backend.has_entry(get_log_key(tenant, entry.chain, *entry.end_number)));
+  ASSIGN_OR_RETURN(const LogHead head, has_entry ? LogHead() : read_log_head(backend, tenant, entry.chain));
+  if (head.number == 0 || head.number + 1 != *entry.end_number || head.latest_release_time >= start_time) return false;
+  // With this record, the last entry is an appended one, which may still be written.
+  return backend.has_entry(get_log_end_key(tenant, entry.chain, head.number)).map(std::logical_not());
+}
+
 }  // namespace
 
 std::string get_log_key(const std::string& tenant, const HistoryChain& chain, std::uint64_t number) {
@@ -294,6 +305,11 @@ Result<> ReleaseLogReader::skip_early_releases(WallTime start_time) {
     if (has_ended_early) {
       ASSIGN_OR_RETURN(const bool has_later_entries, is_closed_inside_gap(entry.chain, *entry.end_number));
       cursor_[entry.chain] = *entry.end_number - (has_later_entries ? 1 : 0);  // A chain at its end is not read.
+      continue;
+    }
+    ASSIGN_OR_RETURN(const bool is_early_loss, has_early_lost_end(backend_, tenant_, entry, start_time));
+    if (is_early_loss) {
+      cursor_[entry.chain] = *entry.end_number;
       continue;
     }
     ASSIGN_OR_RETURN(cursor_[entry.chain], find_last_number(0, is_early));

@@ -9,17 +9,26 @@ namespace {
 constexpr int kStepPageCount = 64;
 constexpr std::size_t kStepFileCount = 4096;
 
-/// A backup of a running store can have head records that are newer than its log, and than its ledger.
-Result<> remove_heads_without_entries(StoreBackend& backend, const std::string& tenant) {
+/// A backup of a running store can have the head and end records of entries that neither its log nor its ledger has.
+Result<> remove_records_of_absent_entries(StoreBackend& backend, const std::string& tenant) {
   ASSIGN_OR_RETURN(const auto chains, list_log_chains(backend, tenant));
-  for (const auto& [chain, end_number] : chains) {
-    ASSIGN_OR_RETURN(const LogHead head, end_number ? LogHead() : read_log_head(backend, tenant, chain));
-    ASSIGN_OR_RETURN(const bool has_entry,
-                     head.number == 0 ? true : backend.has_entry(get_log_key(tenant, chain, head.number)));
-    if (has_entry) continue;
-    const std::string key = get_log_head_key(tenant, chain);
-    RETURN_IF_ERROR(backend.remove_record(key));
-    RETURN_IF_ERROR(backend.sync_records(get_parent_path(key)));
+  for (const LogChain& entry : chains) {
+    const auto remove_unless_present = [&](const std::string& key, std::uint64_t number) -> Result<bool> {
+      ASSIGN_OR_RETURN(const bool has_entry,
+                       number == 0 ? true : backend.has_entry(get_log_key(tenant, entry.chain, number)));
+      if (has_entry) return false;
+      RETURN_IF_ERROR(backend.remove_record(key));
+      return backend.sync_records(get_parent_path(key)).map([] { return true; });
+    };
+    ASSIGN_OR_RETURN(const LogHead head, read_log_head(backend, tenant, entry.chain));
+    RETURN_IF_ERROR(remove_unless_present(get_log_head_key(tenant, entry.chain), head.number));
+    // The end records of a chain have consecutive numbers. Each can precede its own entry, but not the one before.
+    for (std::uint64_t number = entry.end_number.value_or(0); number > 0; --number) {
+      const std::string key = get_log_end_key(tenant, entry.chain, number);
+      ASSIGN_OR_RETURN(const bool has_record, backend.has_entry(key));
+      ASSIGN_OR_RETURN(const bool is_removed, has_record ? remove_unless_present(key, number - 1) : false);
+      if (!is_removed) break;
+    }
   }
   return {};
 }
@@ -58,7 +67,7 @@ Result<> ReleaseLogImport::advance_import() {
 
 Result<bool> ReleaseLogImport::advance_tenant(const std::string& tenant) {
   if (!reader_) {
-    if (is_new_copy_) RETURN_IF_ERROR(remove_heads_without_entries(backend_, tenant));
+    if (is_new_copy_) RETURN_IF_ERROR(remove_records_of_absent_entries(backend_, tenant));
     ASSIGN_OR_RETURN(const auto file_ids, store_.list_file_ids(tenant));
     RETURN_IF_ERROR(backend_.sync_records(fmt::format("{}/{}", kLedgerArea, tenant)));
     unlogged_ids_ = {file_ids.begin(), file_ids.end()};

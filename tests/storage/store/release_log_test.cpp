@@ -159,6 +159,10 @@ TEST_F(ReleaseLogTest, ReportsTheLostEndOfAClosedChain) {
   cursor_.clear();
   EXPECT_EQ(read_page().losses.size(), 1U);
   EXPECT_TRUE(read_page().losses.empty());
+  for (const int start_s : {2, 3}) {
+    cursor_.clear();
+    EXPECT_EQ(read_page(kStartTime + start_s * 1s).losses.empty(), start_s == 3);
+  }
 }
 
 TEST_F(ReleaseLogTest, StartTimeOmitsNoReleaseAfterAClosingEntryInsideAGap) {
@@ -255,6 +259,7 @@ TEST_F(ReleaseLogTest, RunningImportPreventsALossReportOnlyIfItListsTheRelease) 
     LogHead head = require_value(read_log_head(*backend_, "acme", chain));
     head.number += is_new_copy ? 2 : 0;  // A backup can have it from a later time than the ledger.
     require_value(backend_->replace_record(get_log_head_key("acme", chain), encode_log_head(head)));
+    if (imports_first) require_value(backend_->replace_record(get_log_end_key("acme", chain, head.number + 1), "\n"));
     for (const std::string& name : require_value(backend_->list_entries("log-chains"))) {
       if (name.starts_with(".imported")) require_value(backend_->remove_record("log-chains/" + name));
     }
