@@ -277,7 +277,8 @@ class BackendStore final : public DeliveryStore {
 
   Result<std::optional<LedgerRecord>> accept_entry(const DeliveryKey& key, const LedgerEntry& entry) {
     if (entry.publication.state == PublicationState::Unknown && entry.may_concern_file(key)) {
-      std::ignore = mark_unresolved(*backend_, entry.publication.attempt);  // The source's next query repeats it.
+      // Only a source, which gives a manifest hash, puts a publication in doubt. Its next query repeats this call.
+      if (key.manifest_hash != Digest{}) std::ignore = mark_unresolved(*backend_, entry.publication.attempt);
       const std::lock_guard lock(mutex_);
       if (unresolved_files_.size() < kMaxUnresolvedFileCount) unresolved_files_.insert(key.file);
     } else if (entry.publication.state == PublicationState::Complete) {

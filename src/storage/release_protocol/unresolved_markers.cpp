@@ -5,7 +5,9 @@
 namespace crossflow {
 namespace {
 
-std::string get_index_directory(const std::string& tenant) { return "unresolved/" + tenant; }
+constexpr const char* kIndexArea = "unresolved";
+
+std::string get_index_directory(const std::string& tenant) { return fmt::format("{}/{}", kIndexArea, tenant); }
 
 }  // namespace
 
@@ -71,6 +73,16 @@ Result<std::set<std::string>> list_unpublished_marked_ids(DeliveryStore& store, 
   for (std::size_t index = 0; index < store.get_store_count(); ++index)
     RETURN_IF_ERROR(store.get_store(index).access_records(add_files));
   return file_ids;
+}
+
+Result<std::vector<FileKey>> list_marked_keys(StoreBackend& backend) {
+  ASSIGN_OR_RETURN(const auto tenants, backend.list_entries(kIndexArea));
+  std::vector<FileKey> keys;
+  for (const std::string& tenant : tenants) {
+    ASSIGN_OR_RETURN(auto file_ids, backend.list_entries(get_index_directory(tenant)));
+    for (std::string& file_id : file_ids) keys.push_back({tenant, std::move(file_id)});
+  }
+  return keys;
 }
 
 }  // namespace crossflow

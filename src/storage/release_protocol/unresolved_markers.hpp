@@ -37,5 +37,7 @@ Result<std::optional<std::string>> read_unresolved_marker(StoreBackend& backend,
 Result<LoggedReleaseState> read_logged_release_state(DeliveryStore& store, const LedgerRecord& record);
 /// Returns the marked file IDs of `tenant` that are not published. A tenant lacks the access for this.
 Result<std::set<std::string>> list_unpublished_marked_ids(DeliveryStore& store, const std::string& tenant);
+/// Returns the files of all tenants that were ever marked.
+Result<std::vector<FileKey>> list_marked_keys(StoreBackend& backend);
 
 }  // namespace crossflow

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "storage/release_protocol/backend_store.hpp"
+#include "storage/release_protocol/unresolved_markers.hpp"
 #include "storage/rollback_detection/file_id_marks.hpp"
 #include "storage/rollback_detection/log_end_check.hpp"
 #include "storage/rollback_detection/store_check.hpp"
@@ -18,6 +19,7 @@ constexpr int kAuditReadCount = 16;
 constexpr std::size_t kImportFileCount = 4096;
 /// A pass over the ledger starts at most once in this many audits, so that a small, idle store gets few requests.
 constexpr std::uint64_t kAuditCountPerPass = 15;
+constexpr std::uint64_t kAuditCountPerMarkerPass = 150;
 
 }  // namespace
 
@@ -317,6 +319,19 @@ Result<> StoreSession::audit_ledger(int read_count) {
   return {};
 }
 
+/// Ignores errors, because one unreadable record must not stop the audit, and the next pass repeats each call.
+void StoreSession::audit_unresolved_markers() {
+  if (audit_count_ % kAuditCountPerMarkerPass == 0 && unaudited_marked_keys_.empty())
+    unaudited_marked_keys_ = list_marked_keys(backend_).value_or(std::vector<FileKey>());
+  for (int count = 0; count < kAuditReadCount && !unaudited_marked_keys_.empty(); ++count) {
+    const FileKey key = std::move(unaudited_marked_keys_.back());
+    unaudited_marked_keys_.pop_back();
+    const auto record = store_->read_record(key).value_or(std::nullopt);
+    if (record && record->release && read_logged_release_state(*store_, *record) == LoggedReleaseState::Unresolved)
+      std::ignore = store_->get_status({key}, WallTime());
+  }
+}
+
 Result<> StoreSession::audit_store() {
   ASSIGN_OR_RETURN(const bool has_format, has_store_format(backend_));
   if (!has_format) return record_loss({fmt::format("{}/format has disappeared", kStoreStateDirectory)});
@@ -345,6 +360,7 @@ Result<> StoreSession::advance_audit() {
   RETURN_IF_ERROR(load_entries());
   RETURN_IF_ERROR(import_ledger());
   RETURN_IF_ERROR(log_import_.advance_import());
+  audit_unresolved_markers();
   // An operator may have resolved these through another node.
   const std::vector<FileKey> unresolved_keys = store_->list_unresolved_files();
   for (std::size_t index = 0; index < std::min<std::size_t>(unresolved_keys.size(), kAuditReadCount); ++index) {

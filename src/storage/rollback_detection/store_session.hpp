@@ -76,6 +76,8 @@ class StoreSession {
   Result<> load_entries();
   Result<> advance_audit();
   Result<> audit_ledger(int read_count);
+  /// Adds some of the files that any process has marked as unresolved to store_->list_unresolved_files().
+  void audit_unresolved_markers();
 
   StoreBackend& backend_;
   const std::shared_ptr<ReleaseLogWriter> log_;
@@ -100,6 +102,7 @@ class StoreSession {
   HistoryHeads loaded_heads_;
   std::deque<EntryRange> unaudited_ranges_;
   std::vector<HistoryFile> unaudited_files_;
+  std::vector<FileKey> unaudited_marked_keys_;
   std::optional<FileKey> oldest_key_;
   std::uint64_t audit_count_ = 0;
   bool is_ledger_imported_;

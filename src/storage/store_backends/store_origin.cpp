@@ -50,7 +50,10 @@ Result<std::string> StoreOrigin::read_copy_id() {
 
 void StoreOrigin::update_modification_time() {
   if (&file_system_ != &get_posix_file_system()) return;
-  std::ignore = ::utimensat(AT_FDCWD, (state_path_ + "/" + kOriginKey).c_str(), nullptr, AT_SYMLINK_NOFOLLOW);
+  // The times of `format` are evidence until `origin` exists, so they change only after it.
+  for (const char* key : {kOriginKey, "format"}) {
+    if (::utimensat(AT_FDCWD, (state_path_ + "/" + key).c_str(), nullptr, AT_SYMLINK_NOFOLLOW) != 0) return;
+  }
 }
 
 Result<> StoreOrigin::create_record(const std::string& path) {
@@ -61,6 +64,7 @@ Result<> StoreOrigin::create_record(const std::string& path) {
   ASSIGN_OR_RETURN(const auto file, file_system_.open_file(temporary_path, OpenMode::CreateExclusive));
   const Result<> result = read_inode_identity(temporary_path).and_then([&](const std::string& identity) -> Result<> {
     RETURN_IF_ERROR(file->allow_all_readers());
+    RETURN_IF_ERROR(inherit_directory_owner(file_system_, temporary_path));  // Only its owner can update its times.
     RETURN_IF_ERROR(file->write_bytes(0, as_byte_view(is_copy.value_or(false) ? kCopyText : identity)));
     RETURN_IF_ERROR(file->sync_data());
     return ignore_error(ErrorCode::AlreadyExists, file_system_.link_file(temporary_path, path));

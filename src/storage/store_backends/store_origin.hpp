@@ -26,8 +26,8 @@ class StoreOrigin {
 
   /// Returns a text that differs for each copy of the store, and is empty for the original. Creates an absent record.
   Result<std::string> read_copy_id();
-  /// Makes `origin` differ from every earlier backup, so that a restore of only the changed files replaces its inode.
-  /// A failure is ignored.
+  /// Makes `origin` and `format` differ from every earlier backup, so that a restore of only the changed files replaces
+  /// their inodes. A backup of an earlier version has only `format`. A failure is ignored.
   void update_modification_time();
 
  private:
