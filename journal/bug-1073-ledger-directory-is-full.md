@@ -14,4 +14,9 @@ limit. A new layout needs a store format that excludes older nodes, and was not 
 **Second reading.** The argument holds. Using another directory only after `ENOSPC` is unsafe too: that error depends on the name's leaf of the
 index, whose space a removed marker frees, so an older node can create the name later.
 
+**Failed attempt.** A prototype spread the records and markers over 256 subdirectories. The expected failure passed, but a ground node of 0.2.0 then refused the
+whole store, because its ledger had "lost the record" of the first release, and it released nothing. The change was dropped.
+
+**Cost.** None.
+
 **Test.** `StagedContentTest.ReleasesMoreFilesThanOneDirectoryHolds` is expected to fail.

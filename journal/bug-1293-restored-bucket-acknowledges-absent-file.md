@@ -15,4 +15,8 @@ removed file that a satellite asks for needs `store resolve`, and the first star
 
 **Open.** As in bug 116, a restore that leaves `origin` untouched equals a tenant's removal. So does a replica that keeps `Last-Modified`.
 
+**Failed attempt.** So that `--as lost` needs no `fleet resend`, a prototype copied the new object to the old key by a conditional PUT. The expected failure
+`test_file_that_is_resolved_as_lost_in_a_bucket_is_delivered_again` passed. But when a proxy delayed that PUT and the node was restarted, the file was acknowledged,
+its tenant removed it, and the delayed PUT published it again. No condition of a PUT tells a removed object from one that never existed.
+
 **Tests.** `tests/system/test_bucket_restore.py`. Its `test_restore_of_a_bucket_in_place_gives_no_receipt_for_an_absent_file` is expected to fail.

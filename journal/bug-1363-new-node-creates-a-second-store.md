@@ -13,4 +13,8 @@ a new fleet whose second store appears late needs no operator.
 **Still open.** A node that can read no used store, as with a single location, still creates one. Before its first link, it has the same state as the first
 node of a new fleet.
 
+**Failed attempts.** Refusing every creation beside a used store left the files of a new fleet's late second store waiting for an operator. Creating no store before
+the first link made the expected failure pass. But a new ground node without a station then has no store, which `tenant grant` and an ordered `policy set` need, and
+`store adopt --create` needs a link too. So that prototype was dropped.
+
 **Tests.** `tests/system/test_unmounted_second_store.py`. Its `test_listing_refuses_the_only_store_that_a_replaced_ground_node_has_created` is expected to fail.

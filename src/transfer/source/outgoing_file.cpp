@@ -29,11 +29,13 @@ GroundAddress make_ground_address(std::uint64_t address_seed, std::uint32_t stri
   return {static_cast<std::uint32_t>(derive_seed(address_seed, stripe_index))};
 }
 
-OutgoingFile::OutgoingFile(SendContext& context, const SpoolRecord& record, bool must_resume)
+OutgoingFile::OutgoingFile(SendContext& context, const SpoolRecord& record, bool must_resume,
+                           std::uint64_t address_offset)
     : context_(context),
       record_(record),
       file_digest_(compute_file_digest({record.key, record.manifest_hash})),
-      address_seed_(compute_address_seed(make_staging_key({record.key, record.manifest_hash}, record.upload_id))),
+      address_seed_(compute_address_seed(make_staging_key({record.key, record.manifest_hash}, record.upload_id)) +
+                    address_offset),
       phase_(must_resume ? Phase::QueryingStore : Phase::Sending),
       unsent_segment_bytes_(record.size),
       queue_(context.buffered_symbols),

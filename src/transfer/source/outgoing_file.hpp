@@ -31,7 +31,8 @@ GroundAddress make_ground_address(std::uint64_t address_seed, std::uint32_t stri
 class OutgoingFile {
  public:
   /// `record` must outlive the file. If `must_resume`, it sends nothing before the ground has reported its progress.
-  OutgoingFile(SendContext& context, const SpoolRecord& record, bool must_resume);
+  /// Each `address_offset` selects the ground nodes independently.
+  OutgoingFile(SendContext& context, const SpoolRecord& record, bool must_resume, std::uint64_t address_offset = 0);
 
   /// Lets one segment leave before set_manifest().
   void add_upload_segment(const UploadSegment& segment, TimePoint now);

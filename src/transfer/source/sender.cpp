@@ -349,7 +349,11 @@ class SpoolSender final : public Sender, private TransferListener {
       querying_file_count_ -= flow.querying_sequences.erase(sequence);
     }
     if (is_open(phase) && !is_open(previous)) {
-      transfer.file = std::make_shared<OutgoingFile>(context_, transfer.record, /*must_resume=*/phase == Querying);
+      // Only one ground node may lack the file's store, so each deferral changes the address.
+      const TimePoint deferral_time = transfer.deferral_end_time;
+      const auto address_offset = deferral_time == TimePoint::min() ? 0 : deferral_time.time_since_epoch().count();
+      transfer.file =
+          std::make_shared<OutgoingFile>(context_, transfer.record, /*must_resume=*/phase == Querying, address_offset);
       ++flow.open_file_count;
       add_open_transfer(transfer);
     } else if (is_open(previous) && !is_open(phase)) {
