@@ -20,6 +20,9 @@ constexpr Duration kGuardTimeout = 5s;
 constexpr unsigned kMinUnguardedMessageCount = 4;
 /// Exceeds the number of unfinished commands of one satellite.
 constexpr std::size_t kMaxGuardWaitCount = 1024;
+/// If a copy's departure is less certain than this, the satellite waits for another, but only a few times in a row.
+constexpr Duration kMaxSendTimeError = 1s;
+constexpr unsigned kMaxDelayedCopyCount = 4;
 
 /// A release without sequence numbers did not record which entries are uploads.
 bool may_be_unrecorded_upload(const commands::Journal::Entry& entry) {
@@ -73,7 +76,7 @@ void CommandRunner::handle_message(const OperationsMessage& message, TimePoint n
       return environment_.on_error(
           {permit.error().code, "ignored a command without a valid permit: " + permit.error().message});
     const std::optional<TimePoint> min_send_time = find_min_send_time(as_byte_view(message.payload));
-    if (min_send_time == TimePoint()) {
+    if (min_send_time && needs_clock_reading(*min_send_time, message.creation_time)) {
       commands::ClockReading reading;
       reading.set_time_us(now.time_since_epoch() / 1us);
       environment_.router.send_to_ground(OperationsTopic::Route, reading.SerializeAsString(), now);
@@ -93,6 +96,14 @@ void CommandRunner::handle_message(const OperationsMessage& message, TimePoint n
                  .has_round_trip = message.route.instance == instance,
                  .is_guarded = is_guarded,
                  .issue_time = issue_time});
+}
+
+bool CommandRunner::needs_clock_reading(TimePoint min_send_time, TimePoint creation_time) {
+  if (min_send_time == TimePoint()) return true;
+  // The delay of the reading or of the copy would date the signature too early.
+  const bool is_delayed = creation_time - min_send_time > kMaxSendTimeError;
+  delayed_copy_count_ = is_delayed && delayed_copy_count_ < kMaxDelayedCopyCount ? delayed_copy_count_ + 1 : 0;
+  return delayed_copy_count_ > 0;
 }
 
 bool CommandRunner::wait_for_guard(std::uint64_t command_id, TimePoint now) {

@@ -52,6 +52,8 @@ class CommandRunner final : public OperationsEndpoint {
   [[nodiscard]] Result<> check_new_command(const CommandAttempt& attempt) const;
   /// Fills `attempt.superseded_resources`.
   [[nodiscard]] Result<> check_order(const commands::Journal::Entry& entry, CommandAttempt& attempt) const;
+  /// Counts a copy with encode_min_send_time(). Returns true if it must be answered with a reading instead of started.
+  bool needs_clock_reading(TimePoint min_send_time, TimePoint creation_time);
   /// Counts a copy of a deletion that needs the guard and lacks it. Returns true while a guarded copy may still follow.
   bool wait_for_guard(std::uint64_t command_id, TimePoint now);
   void admit_attempt(CommandAttempt attempt);
@@ -81,6 +83,7 @@ class CommandRunner final : public OperationsEndpoint {
     unsigned message_count = 0;
   };
   std::map<std::uint64_t, GuardWait> guard_waits_;  // By command ID.
+  unsigned delayed_copy_count_ = 0;
   OptionalTime probe_time_ = TimePoint::min();
   unsigned probe_count_ = 0;  // Since an attempt was last interrupted.
   // These three wait until the journal is durable.

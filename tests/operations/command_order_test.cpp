@@ -150,6 +150,34 @@ TEST_F(OperationsTest, DelayOfACopyDoesNotPostponeTheIssueTimeOfADeclaration) {
   }
 }
 
+TEST_F(OperationsTest, DelayedClockReadingBackdatesADeclarationOnlyIfEveryReadingIsDelayed) {
+  // A reading that is 2 s older equals one that the links have delayed by 2 s.
+  struct BackdatingEndpoint final : OperationsEndpoint {
+    void handle_message(const OperationsMessage& /*message*/, TimePoint /*now*/) override {}
+    void handle_transit(OperationsMessage& message, TimePoint /*now*/) override {
+      commands::ClockReading reading;
+      if (message.topic != OperationsTopic::Route || message.payload.empty() || remaining_count-- <= 0) return;
+      EXPECT_TRUE(reading.ParseFromString(message.payload));
+      reading.set_time_us(reading.time_us() - 2'000'000);
+      message.payload = reading.SerializeAsString();
+    }
+    int remaining_count = 0;
+  } endpoint;
+  processes[0]->router.add_endpoint(endpoint);
+  for (const auto& [delayed_count, expected_error_s] : {std::pair(1, 0.0), std::pair(100, 2.0)}) {
+    endpoint.remaining_count = delayed_count;
+    attempts.clear();
+    commands::Command command = make_command(0);
+    command.mutable_recover_spool()->set_step("send-watched");
+    const TimePoint issue_time = mesh.now;
+    ASSERT_TRUE(submit_ordered_command(command));
+    ASSERT_TRUE(run_until([&] { return !attempts.empty(); }, 20s));
+    const Duration age = WallTime() - attempts.back().issue_time;
+    EXPECT_NEAR(to_seconds(age - (mesh.now - issue_time)), expected_error_s, 0.2);
+    run_for(1min);  // The ground forgets the reading.
+  }
+}
+
 TEST_F(OperationsTest, RestoreThatLacksOnlyResultsAndLogRequestsBlocksNoCommand) {
   set_downlink(0);
   const std::uint64_t id = submit_ordered_command(make_command(0)).value();
