@@ -372,9 +372,11 @@ class DirectoryDestination final : public Destination {
   /// The descriptor stays on the checked volume, even if that is unmounted later.
   [[nodiscard]] Result<FileDescriptor> open_root() const {
     // An NFS client keeps a name that the server has replaced until it has new attributes of the parent.
-    for (const std::string& parent_path : {get_parent_path(root_), root_ + "/.."}) {
+    fs::path ancestor;
+    for (const fs::path& name : fs::path(root_) / "..") {
       struct statx status{};
-      ::statx(AT_FDCWD, parent_path.c_str(), AT_STATX_FORCE_SYNC, STATX_MTIME, &status);
+      ancestor /= name;
+      ::statx(AT_FDCWD, ancestor.c_str(), AT_STATX_FORCE_SYNC, STATX_MTIME, &status);
     }
     FileDescriptor root(::open(root_.c_str(), kDirectoryFlags));
     if (!root) return make_write_error();

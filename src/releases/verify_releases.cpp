@@ -1,3 +1,6 @@
+#include <fcntl.h>
+#include <sys/file.h>
+
 #include <atomic>
 #include <cctype>
 #include <mutex>
@@ -5,6 +8,7 @@
 #include <tuple>
 
 #include "base/json_text.hpp"
+#include "base/posix.hpp"
 #include "base/timestamp.hpp"
 #include "crypto/pem_file.hpp"
 #include "crypto/revocation_list.hpp"
@@ -53,6 +57,8 @@ Result<> commit_copy(AtomicFileWriter copy, const std::string& path, const Ledge
   if (!has_alias) return std::move(copy).commit_file(path);
   static std::mutex mutex;  // Such a volume may lack an exclusive rename.
   const std::lock_guard lock(mutex);
+  const FileDescriptor directory(::open(get_parent_path(path).c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  TEMP_FAILURE_RETRY(::flock(directory.get(), LOCK_EX));  // Excludes other commands, where the volume has locks.
   const auto existing_file = get_posix_file_system().open_file(path, OpenMode::Read);
   if (existing_file && !verify_content(**existing_file, *record.release)) {
     return make_error(ErrorCode::AlreadyExists,

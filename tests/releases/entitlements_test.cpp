@@ -52,9 +52,11 @@ double record_two_samples(bool stops_recorder) {
   for (int count = 0; count < 6000 && read_bytes() == 0; ++count) std::this_thread::sleep_for(10ms);
   EXPECT_EQ(read_bytes(), 1000);
   recorder->add_sample({{{1}, {{"imaging", 1000}}}}, start_time + 2s, TimePoint() + 2s);
+  const auto stop_time = std::chrono::steady_clock::now();
   if (stops_recorder) recorder.reset();
+  const bool has_timed_out = std::chrono::steady_clock::now() - stop_time >= 3s;
   // On a busy disk, the last write can outlast the destructor's timeout.
-  for (int count = 0; stops_recorder && count < 2000 && read_bytes() < 2000; ++count) std::this_thread::sleep_for(10ms);
+  for (int count = 0; has_timed_out && count < 2000 && read_bytes() < 2000; ++count) std::this_thread::sleep_for(10ms);
   return read_bytes();
 }
 

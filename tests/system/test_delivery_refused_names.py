@@ -1,10 +1,14 @@
 """A file gets a fallback name wherever its destination would refuse or hide its own, and replaces no other."""
 
+import fcntl
+import os
 import re
+import subprocess
+from pathlib import Path
 
 import pytest
 import test_tenant_delivery
-from local_fleet import TENANT
+from local_fleet import BINARY, TENANT, wait_until
 from minio_server import BUCKET
 from test_delivery_safety import trace_delivery
 from test_tenant_delivery import read_tree
@@ -30,7 +34,8 @@ def test_name_that_its_directory_refuses_gets_a_fallback(site, injections):
 def test_parent_of_the_destination_is_revalidated(site):
     """Otherwise an NFS client can keep using a directory that the tenant has renamed on the server."""
     site.send_file("scene")
-    assert f'"{site.inbox}/..", AT_STATX_FORCE_SYNC' in trace_delivery(site, "-e", "trace=statx")
+    trace = trace_delivery(site, "-e", "trace=statx")
+    assert all(f'"{path}", AT_STATX_FORCE_SYNC' in trace for path in [*site.inbox.parents, site.inbox / ".."])
 
 
 def test_delete_marker_hides_no_object(site, proxy, monkeypatch):
@@ -58,3 +63,21 @@ def test_fetch_replaces_no_file_whose_id_differs_only_in_case(site):
         site.run_command(*arguments, "band-a")
     assert "differs only in case" in site.run_command(*arguments, "band-A", exit_code=6).stdout
     assert (directory / "scene").read_text() == "band-a"
+
+
+def test_fetch_waits_for_another_that_writes_an_id_of_another_case(site):
+    site.send_file("a", "scene")
+    directory = site.inbox / TENANT / "a"
+    directory.mkdir(parents=True)
+    directory.with_name("A").symlink_to(directory)
+    descriptor = os.open(directory, os.O_RDONLY)
+    fcntl.flock(descriptor, fcntl.LOCK_EX)
+    command = [BINARY, "releases", "fetch", "--store", "store", "--ca", "keys/ca.crt", "--output", "inbox"]
+    with subprocess.Popen(command, cwd=site.directory) as process:
+        try:
+            wait_until(lambda: process.poll() is not None
+                       or re.search(rf"-> FLOCK.* {process.pid} ", Path("/proc/locks").read_text()))
+            (directory / "scene").write_text("other")
+        finally:
+            os.close(descriptor)
+    assert process.returncode == 6 and (directory / "scene").read_text() == "other"
