@@ -4,7 +4,7 @@
 
 **Cause.** The order of bug 1205 was kept by name, both in memory and in the index, and the moved marker declared all files of its tick.
 
-**Fix.** An entry keeps its event's number through the rename, and the saved order names inodes. A moved marker leaves the files of its tick to that order. Orders that were saved by name still apply.
+**Fix.** An entry keeps its event's number through the rename, and the saved order names inodes. A moved marker declares no file that this order puts behind it. Orders that were saved by name still apply.
 
 **Cost.** One more hash for a file of its marker's tick.
 

@@ -8,6 +8,7 @@ SOURCE = r"""
 #include <dlfcn.h>
 #include <stdlib.h>
 #include <sys/stat.h>
+#include <sys/vfs.h>
 
 static long round_time(long seconds) { return seconds < 315532800 ? 315532800 : seconds / 2 * 2; }
 static long get_inode_offset(void) { return getenv("INODE_OFFSET") ? atol(getenv("INODE_OFFSET")) : 0; }
@@ -25,6 +26,13 @@ int lstat(const char* path, struct stat* status) { return convert_status(CALL_NE
 int fstat(int file, struct stat* status) { return convert_status(CALL_NEXT(fstat, file, status), status); }
 int fstatat(int directory, const char* path, struct stat* status, int flags) {
   return convert_status(CALL_NEXT(fstatat, directory, path, status, flags), status);
+}
+int statfs(const char* path, struct statfs* volume) {
+  struct stat status;
+  const int is_fat = stat(path, &status) == 0 && status.st_mode == (S_IFREG | FAT_MODE);
+  const int result = CALL_NEXT(statfs, path, volume);
+  if (is_fat) volume->f_type = 0x4d44;
+  return result;
 }
 int statx(int directory, const char* path, int flags, unsigned mask, struct statx* status) {
   const int result = CALL_NEXT(statx, directory, path, flags, mask, status);

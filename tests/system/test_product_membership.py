@@ -4,6 +4,7 @@ import pytest
 import test_tenant_delivery
 from fleet_operator import configure_commanded_fleet, start_commanded_fleet
 from local_fleet import TENANT, run_crossflow, wait_until
+from test_mixed_publication import EARLIER_BINARY
 
 site = test_tenant_delivery.site
 
@@ -104,6 +105,27 @@ def test_second_file_id_for_a_member_must_replace_it(site):
     site.source.send_files("--replaces", original["file_id"], *arguments)
     path.write_text("first")
     assert site.source.send_files("--product", "order", path)[0]["file_id"] == original["file_id"]
+
+
+@pytest.mark.skipif(not EARLIER_BINARY.exists(), reason="run scripts/build-released.sh")
+def test_renamed_replacement_of_an_earlier_version_can_be_resent(fleet):
+    configure_commanded_fleet(fleet)
+    source = fleet.nodes["source"]
+    source.binary = EARLIER_BINARY
+    operator = start_commanded_fleet(fleet)
+    fleet.nodes["relay-0"].send_files("--wait", "--file-id", "second", "-", input="other contents")
+    query = f"/v1/transfers?tenant={TENANT}&metadata.crossflow.product=order&metadata.crossflow.product_file_count=2"
+    for options in "&file_id=first&name=blue", "&file_id=second&name=blue-2&metadata.crossflow.replaces=first":
+        assert source.send_request("POST", query + options, b"contents").status == 201
+    source.stop()
+    source.binary = None
+    source.start()
+    source.run_client("pause", f"{TENANT}/first")
+    source.stop()
+    del source.settings["transmit_start"]
+    source.start()
+    wait_until(lambda: source.send_request("GET", f"/v1/transfers/{TENANT}/second").json["state"] == "conflict")
+    operator.run_command("resend", f"{TENANT}/second", "--node", "source", "--file-id", "copy")
 
 
 def test_resend_accepts_the_copy_that_an_earlier_version_has_made(fleet):

@@ -116,6 +116,22 @@ def test_order_of_a_marker_and_a_file_outlasts_the_rename_of_their_directory(fle
     wait_for_entries(source, "waiting", ["renamed/later"])
 
 
+@needs_mounts
+def test_marker_of_a_renamed_directory_covers_a_file_of_its_tick_after_a_chmod(fleet):
+    source, directory = add_watching_source(fleet, completion="marker")
+    source.command_prefix = ["unshare", "--mount", "sh", "-ec", 'mount -t ramfs volume "$0"; exec "$@"', str(directory)]
+    source.start()
+    directory = Path(f"/proc/{source.process.pid}/root{directory}")
+    wait_for_watch(source, directory)
+    staging_path = directory / "pass.tmp"
+    staging_path.mkdir()
+    marker, path = staging_path / ".done", staging_path / "scene"
+    write_within_one_tick(marker, path, marker)  # ramfs lists the newest entry first.
+    wait_until(lambda: path.chmod(0o664) or path.stat().st_ctime_ns > marker.stat().st_ctime_ns)
+    staging_path.rename(directory / "pass")
+    assert list_sizes(source, directory) == [3]
+
+
 def test_marker_whose_event_was_dropped_covers_a_file_of_its_clock_tick(fleet):
     source, directory = start_watch(fleet, "marker")
     path, marker = directory / "scene", directory / "scene.done"

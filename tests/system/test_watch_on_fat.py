@@ -62,6 +62,22 @@ def test_marker_covers_only_earlier_backdated_files(fleet, fat_environment):
     assert list_sizes(source, directory) == [3, 5, 7]
 
 
+@pytest.mark.parametrize("time_s", [0, pytest.param(10**9, marks=pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="no timestamp shows when a backdated file was last written"))])
+def test_marker_does_not_cover_a_later_backdated_write(fleet, fat_environment, time_s):
+    source, directory = add_watching_source(fleet, completion="marker")
+    source.environment |= fat_environment
+    write_fat_file(directory / "scene.tmp", 3)
+    wait_for_birth_tick()
+    write_fat_file(directory / ".done", 0)
+    source.start()
+    wait_for_watch(source, directory)
+    write_fat_file(directory / "scene.tmp", 5)
+    os.utime(directory / "scene.tmp", (time_s, time_s))
+    (directory / "scene.tmp").rename(directory / "scene")
+    assert list_sizes(source, directory) == []
+
+
 @pytest.mark.parametrize("keeps_times", [False, True])
 def test_rename_of_rsync_counts_only_with_the_original_time(fleet, fat_environment, keeps_times):
     source, directory = start_fat_watch(fleet, fat_environment, "observed")

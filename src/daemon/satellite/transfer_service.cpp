@@ -59,6 +59,21 @@ class SpooledContentReader final : public ContentReader {
   Sha256 hash_;
 };
 
+/// If the replaced member is itself a replacement, and is never released, only the name shows the ground which member
+/// both stand for. A repetition is exempt, because an earlier version can have accepted it.
+Result<> check_replacement_name(Spool& spool, const SubmitRequest& request) {
+  if (!request.metadata.contains(kProductIdKey) || !request.metadata.contains(kReplacedIdKey)) return {};
+  const std::string file_id = request.file_id.value_or("");
+  const std::string& name = request.name.empty() ? file_id : request.name;
+  ASSIGN_OR_RETURN(const auto member, spool.find_record({request.tenant, request.metadata.at(kReplacedIdKey)}));
+  if (!member || member->product.id != request.metadata.at(kProductIdKey) || member->name == name) return {};
+  ASSIGN_OR_RETURN(const auto repeated, spool.find_record({request.tenant, file_id}));
+  if (repeated || member->status.state == SpoolState::Acknowledged) return {};
+  return make_error(ErrorCode::InvalidArgument,
+                    "name is '{}'; expected '{}', the name of the undelivered member that it replaces", name,
+                    member->name);
+}
+
 /// Leaves `metadata` unchanged if a failed transfer has lost its manifest.
 Result<> load_metadata(Spool& spool, const SpoolRecord& record, FileMetadata& metadata) {
   Result<Manifest> manifest = load_spooled_manifest(spool, record);
@@ -91,6 +106,11 @@ Result<AcceptedFile> TransferService::stream_upload(FileUpload& upload) {
 }
 
 Result<SubmitResponse> TransferService::submit_file(const SubmitRequest& request, ContentReader& contents) {
+  RETURN_IF_ERROR(check_replacement_name(node_.get_spool(), request));
+  return upload_file(request, contents);
+}
+
+Result<SubmitResponse> TransferService::upload_file(const SubmitRequest& request, ContentReader& contents) {
   // Further uploads run beside this one, each on its own thread, which takes less CPU time than a pipeline.
   constexpr unsigned kMaxPipelinedUploadCount = 1;
   const bool may_use_threads = ++upload_count_ <= kMaxPipelinedUploadCount;
@@ -208,7 +228,7 @@ Result<SubmitResponse> TransferService::resend_transfer(const TransferKey& key, 
       request.metadata.contains(kProductIdKey) && request.metadata.emplace(kReplacedIdKey, key.file_id).second;
   const auto submit_copy = [&] {
     SpooledContentReader contents(node_.get_spool(), record, tasks_);
-    return submit_file(request, contents);
+    return upload_file(request, contents);
   };
   ASSIGN_OR_RETURN(const auto earlier_copy, node_.get_spool().find_record({key.tenant, new_file_id}));
   Result<SubmitResponse> response = submit_copy();

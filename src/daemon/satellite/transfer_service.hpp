@@ -50,6 +50,8 @@ class TransferService {
   [[nodiscard]] bool is_closed() const { return tasks_.is_closed(); }
 
  private:
+  /// As submit_file(), but also accepts a replacement under another name.
+  Result<SubmitResponse> upload_file(const SubmitRequest& request, ContentReader& contents);
   /// Passes segments to the sender while it copies the rest.
   Result<AcceptedFile> stream_upload(FileUpload& upload);
   Result<TransferReport> get_transfer(const TransferKey& key);

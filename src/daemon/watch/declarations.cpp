@@ -2,6 +2,7 @@
 
 #include "daemon/watch/entry_rules.hpp"
 #include "daemon/watch/sent_files.hpp"
+#include "daemon/watch/temporary_files.hpp"
 
 namespace crossflow {
 namespace {
@@ -57,6 +58,9 @@ MarkerCoverage Declarations::find_marker_coverage(const std::string& name, const
         times->birth_time >
             std::max(marker_time, read_file_times(settings_, marker_name).value_or(FileTimes()).birth_time))
       return times->change_time > marker_time ? MarkerCoverage::None : MarkerCoverage::Ambiguous;
+    // rsync can have been interrupted at any time after the birth.
+    if (times && times->is_backdated && is_partial_copy_time(settings_, name, times->modification_time))
+      return MarkerCoverage::Ambiguous;
     // A file that is also ahead of the clock has its timestamps from before the step.
     const bool has_same_clock = !is_future_marker(marker_name, *marker) || is_future_time(change_time);
     if (has_same_clock && marker_time >= change_time) return MarkerCoverage::Complete;

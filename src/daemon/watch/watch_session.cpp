@@ -184,7 +184,7 @@ class WatchSession final : private TreeObserver {
     if (change == Change::Found) {
       if (observed_marker_time_ &&
           find_write_time(settings_, name).value_or(Duration::max()) <= *observed_marker_time_ &&
-          !find_marker_target(settings_, name))
+          !find_marker_target(settings_, name) && !(is_marker_moved_ && follows_markers(name)))
         return has_observed_declaration(name) ? void() : declare_finished(name);
       // This also keeps the records of a pending file through the next sweep.
       if (!needs_processing(name, read_entry_status(settings_, name)) && !pending_.contains(name)) return;
@@ -239,10 +239,10 @@ class WatchSession final : private TreeObserver {
     // The move of an existing marker is no new declaration.
     const bool creates_marker =
         !is_ancestor_renamed && !previous_name.empty() && !find_marker_target(settings_, previous_name);
-    if (!status || !S_ISREG(status->st_mode)) return;
-    std::optional<Duration> time = creates_marker ? to_duration(status->st_ctim) : find_write_time(settings_, name);
-    if (time && is_ancestor_renamed) *time -= 1ns;  // find_marker_coverage() orders the files of its clock tick.
-    apply_new_marker(name, time);
+    is_marker_moved_ = is_ancestor_renamed;
+    if (status && S_ISREG(status->st_mode))
+      apply_new_marker(name, creates_marker ? to_duration(status->st_ctim) : find_write_time(settings_, name));
+    is_marker_moved_ = false;
   }
 
   void on_ignored_file(const std::string& name) override { temporary_files_.record_ignored_file(name); }
@@ -409,6 +409,11 @@ class WatchSession final : private TreeObserver {
 
   MarkerCoverage find_marker_coverage(const std::string& name, const struct stat& status) {
     return declarations_.find_marker_coverage(name, status, make_earlier_marker_filter(name));
+  }
+
+  bool follows_markers(const std::string& name) {
+    const std::optional<struct stat> status = read_entry_status(settings_, name);
+    return status && find_marker_coverage(name, *status) == MarkerCoverage::None;
   }
 
   /// Call it before the entry is erased, and only once the events of its clock tick have been read.
@@ -607,6 +612,7 @@ class WatchSession final : private TreeObserver {
   std::uint64_t event_count_ = 0;
   TimePoint resume_time_;
   bool has_skipped_files_ = false;
+  bool is_marker_moved_ = false;  // The marker of observed_marker_time_ has only moved with its directory.
   bool is_delayed_ = false;
   bool awaits_spool_ = false;  // The last scan could not look for damaged and lost copies.
 

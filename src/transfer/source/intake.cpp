@@ -17,18 +17,6 @@ ProductMembership parse_product(const FileMetadata& metadata) {
   return product;
 }
 
-/// If the replaced member is itself a replacement, and is never released, only the name shows the ground which member
-/// both stand for.
-Result<> check_replacement_name(Spool& spool, const SpoolRecord& record, const FileMetadata& metadata) {
-  if (record.product.id.empty() || !metadata.contains(kReplacedIdKey)) return {};
-  ASSIGN_OR_RETURN(const auto member, spool.find_record({record.key.tenant, metadata.at(kReplacedIdKey)}));
-  if (!member || member->product.id != record.product.id || member->name == record.name) return {};
-  if (member->status.state == SpoolState::Acknowledged) return {};
-  return make_error(ErrorCode::InvalidArgument,
-                    "name is '{}'; expected '{}', the name of the undelivered member that it replaces", record.name,
-                    member->name);
-}
-
 /// Covers the connection, and the buffers of the copier and the verification, with a margin for the allocator.
 std::uint64_t estimate_repetition_memory_bytes(std::optional<std::uint64_t> size) {
   constexpr std::uint64_t kMaxBufferBytes = 7 << 20;
@@ -88,7 +76,6 @@ Result<FileUpload> Intake::start_upload(const SubmitRequest& request, ContentRea
   upload.metadata_ = request.metadata;
   ASSIGN_OR_RETURN(upload.known_record_, spool_.find_record(key));
   const std::optional<SpoolRecord>& known = upload.known_record_;
-  if (!known) RETURN_IF_ERROR(check_replacement_name(spool_, upload.record_, request.metadata));
   // The replacement of a damaged copy stays ahead of the markers that wait for it.
   if (known && known->status.state == SpoolState::Failed && known->origin.watch_id != 0) {
     upload.record_.origin = known->origin;
