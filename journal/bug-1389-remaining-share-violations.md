@@ -32,6 +32,32 @@ shares, for a capacity that no node may use. The other causes are no physical li
 A was not kept. On 921 unseen fleets it changed nothing: 21 violations before and 20 after, and 53 and 63 fleets under 0.85. It also lowered a standing backlog of
 `quarter_throttled_region` from 0.83 to 0.73, and two cases of `RecoveryTest` failed with it.
 
-**Still open.** `FleetSampleTest` 75 belongs to the first cause, and still passes only on some seeds.
+**Standing backlogs of seeds 110001 to 111000.** After the revert of bug 1384, seven of 921 fleets starve one. Their traces show:
+
+| Fleet | Ratio | Cause |
+| --- | --- | --- |
+| 110749, 110305 | 0.51, 0.74 | The rounds know less capacity than the links have: half of it on 110305, for seconds |
+| 110701 | 0.66 | A downlink slows down, and a new tenant gets no grant for the 7 s in which 14 MB of queues drain. The limit on the others' debts voids its credit |
+| 110127 | 0.75 | [A slow backhaul](bug-1685-slow-backhaul-offers-too-little.md) |
+| 110247 | 0.77 | A tenant in a narrow cut is granted little more than its floor, although it has a credit |
+| 110109, 110300 | 0.797 | Splits and merges, and debts after each fall of the share |
+
+**Attempts on single causes,** with six runs each.
+
+| Fleet | Change | Mean share ratio |
+| --- | --- | --- |
+| 50217, the end of a file | None; queues of 0.3 times the length; a file's end overtakes by 5 s instead of 0.7 | 0.77; 0.75; 0.77 |
+| 90127, two similar capacities | None; capacities are reported at a change of 1% or 0.3% instead of 4% | 0.80; 0.82; 0.81 |
+| 80151, an earlier debt | None; debts are limited to 0.5 or 0.1 s instead of 2 | 0.68; 0.84; 0.91 |
+
+The lower tolerances leave 90127 at the limit, with 0.80 in their worst runs, and cause more reports. The limit of 0.5 s only moves the violations: of 673 other fleets, 10 violated the promise instead of 11,
+and 9 instead of 6 had a standing backlog under 0.85. None was kept.
+
+**Scaled weights.** A prototype divided each weight by the policy's largest before a message rounds it. Neither fleet then violated the property in 30 runs. But older satellites send undivided weights,
+so the shares of a fleet in its upgrade would be wrong by that factor. It was dropped.
+
+**Still open.** Fleet 75 belongs to the first cause. Its mean is 0.815, and 2 of 12 runs miss the promise. Changes outside the mesh made the run of `FleetSampleTest` one of those, with 0.784.
+Halved queues gave a mean of 0.822, and the lower limit on debts 0.814. `FrequentPartitionsOfALossyChainCostNoShare` is now expected to fail, and
+`LossyChainPassesTheOtherChecksAndKeepsItsShareOnAverage` requires the trial's other checks, and a mean of 0.8 over eight runs.
 
 **Cost.** None.

@@ -14,10 +14,10 @@ RunRecord simulate_scenario(const Scenario& scenario) {
   return Simulation(scenario, make_simulation_setup(scenario, {}, /*has_payload=*/false)).finish_run();
 }
 
-void expect_missed_share(std::uint64_t seed) {
+void expect_missed_share(std::uint64_t seed, int max_run_count = kMaxRunCount) {
   Scenario scenario = make_random_fleet(seed).scenario;
   double ratio = 1;
-  for (int run = 0; run < kMaxRunCount && ratio >= 0.8; ++run, ++scenario.seed)
+  for (int run = 0; run < max_run_count && ratio >= 0.8; ++run, ++scenario.seed)
     ratio = simulate_scenario(scenario).scores.worst_window.value().ratio;
   testing::Test::RecordProperty("ratio", std::to_string(ratio));
   EXPECT_NONFATAL_FAILURE(EXPECT_GE(ratio, 0.8), "ratio");
@@ -41,28 +41,50 @@ TEST(KnownMissTest, LinkThatIsFasterThanItsPlanCostsNoShare) { expect_missed_sha
 // A chain of 34 satellites splits or merges about every second, and each change costs its rounds 1 to 5 s.
 TEST(KnownMissTest, FrequentPartitionsCostNoShare) { expect_missed_share(80020); }
 
+// The same on a lossy chain, in about one run of six.
+TEST(KnownMissTest, FrequentPartitionsOfALossyChainCostNoShare) { expect_missed_share(75, 8 * kMaxRunCount); }
+
+// This one must pass.
+TEST(KnownMissTest, LossyChainPassesTheOtherChecksAndKeepsItsShareOnAverage) {
+  constexpr int kRunCount = 8;
+  RandomFleet fleet = make_random_fleet(75);
+  FleetResult result = run_fleet_trial(fleet).value();
+  result.checks.erase(kShareCheck);
+  EXPECT_EQ(result.format_failures(), "") << result.log;
+  double ratio_sum = 0;
+  for (int run = 0; run < kRunCount; ++run, ++fleet.scenario.seed)
+    ratio_sum += simulate_scenario(fleet.scenario).scores.worst_window.value().ratio;
+  RecordProperty("mean_ratio", std::to_string(ratio_sum / kRunCount));
+  EXPECT_GE(ratio_sum / kRunCount, 0.8);
+}
+
 // A share is the difference of two capacities, so errors of 2% halve it.
 TEST(KnownMissTest, ShareBetweenTwoSimilarCapacitiesIsMet) { expect_missed_share(90127); }
 
 // A share falls, and the debt of the old one is repaid from the new one.
 TEST(KnownMissTest, DebtOfAnEarlierShareCostsNoLaterShare) { expect_missed_share(80151); }
 
-// Messages round the weights, so scaled ones give another run, and these fleets' ratios vary widely between runs.
-void expect_weight_scaling_violation(std::uint64_t fleet_seed) {
-  RandomFleet fleet = make_random_fleet(fleet_seed);
+// Messages round the weights, so scaled ones give another run, and this fleet's ratio varies widely between runs.
+TEST(KnownMissTest, ScalingAllWeightsChangesNoShare) {
+  RandomFleet fleet = make_random_fleet(80020);
   std::optional<std::string> violation;
   for (int run = 0; run < 5 * kMaxRunCount && !violation; ++run, ++fleet.scenario.seed) {
     const PropertyCase test_case = make_property_case(fleet, FleetProperty::ScaledWeights);
     violation =
         find_property_violation(test_case, simulate_scenario(fleet.scenario), simulate_scenario(test_case.variant));
   }
-  testing::Test::RecordProperty("violation", violation.value_or(""));
+  RecordProperty("violation", violation.value_or(""));
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(violation, std::nullopt), "violation");
 }
 
-TEST(KnownMissTest, ScalingAllWeightsChangesNoShare) { expect_weight_scaling_violation(80020); }
-
-TEST(KnownMissTest, ScalingAllWeightsChangesNoShareBehindAFailingDownlink) { expect_weight_scaling_violation(70026); }
+// This fleet's ratios differ by over 0.05 only in rare runs, so the test allows no difference at all.
+TEST(KnownMissTest, ScalingAllWeightsChangesNoShareBehindAFailingDownlink) {
+  const RandomFleet fleet = make_random_fleet(70026);
+  const double ratio = simulate_scenario(fleet.scenario).scores.worst_window.value().ratio;
+  const Scenario scaled = make_property_case(fleet, FleetProperty::ScaledWeights).variant;
+  const double scaled_ratio = simulate_scenario(scaled).scores.worst_window.value().ratio;
+  EXPECT_NONFATAL_FAILURE(EXPECT_NEAR(scaled_ratio, ratio, 1e-9), "scaled_ratio");
+}
 
 }  // namespace
 }  // namespace crossflow

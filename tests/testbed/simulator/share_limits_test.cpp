@@ -20,6 +20,24 @@ TEST(ShareLimitsTest, SmallRelayBuffersLeaveEachTenantItsShare) {
   EXPECT_NONFATAL_FAILURE(EXPECT_GE(ratio, 0.8), "ratio");
 }
 
+TEST(ShareLimitsTest, FileThatArrivesBeforeTheLastSecondOfAWindowCostsNoShare) {
+  TestScenario scenario(4, 1, 1);
+  scenario.add_link(0, scenario.get_station(0), {40_mbps, 10ms});
+  for (const NodeIndex node : {1, 2, 3}) scenario.add_link(0, node, {node == 1 ? 0.5_mbps : 100_mbps, 150ms});
+  scenario.add_file(3, 1'000'000'000, /*start_s=*/0, "alpha");
+  // The first file is a backlog for over half of the window. The second one is owed more than that in one second.
+  scenario.add_file(1, 2'200'000, /*start_s=*/5, "beta");
+  scenario.add_file(2, 100'000'000, /*start_s=*/60.95, "beta");
+  scenario.duration_s = 62;
+  scenario.drain_s = 3;
+  scenario.must_drain = false;
+  const RunRecord record =
+      Simulation(scenario, make_simulation_setup(scenario, {}, /*has_payload=*/false)).finish_run();
+  const double ratio = record.scores.worst_window.value().ratio;
+  RecordProperty("ratio", fmt::format("{:.3f}", ratio));
+  EXPECT_NONFATAL_FAILURE(EXPECT_GE(ratio, 0.8), "ratio");
+}
+
 TEST(ShareLimitsTest, RetransmissionsOnALossyChainCauseNoElection) {
   constexpr NodeIndex kSatelliteCount = 16;
   TestScenario scenario(kSatelliteCount, 1, 1);

@@ -98,6 +98,17 @@ TEST_F(TenantRateTest, IdleSatellitesReserveNoBackhaul) {
   EXPECT_GT(measure_mbps("alpha"), 0.9 * 2);
 }
 
+TEST_F(TenantRateTest, SlowBackhaulLeavesAnotherTenantItsShareBesideAMinimumRate) {
+  TestScenario& scenario = create_star(2, 9_mbps, 50_mbps);
+  scenario.backhaul_rate = 6_mbps;
+  scenario.mtu = 9000;
+  for (const char* tenant : {"alpha", "beta"}) scenario.add_file(1, kBacklogBytes, 0, tenant);
+  scenario.policy["alpha"].fleet_terms.min_rate = 4.8_mbps;
+  const double sent_mbps = measure_mbps("beta");
+  // Expected to fail: the satellite's planned queue forms at the station, which then offers less than it delivers.
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(sent_mbps, 0.8 * 0.6), "sent_mbps");
+}
+
 TEST_F(TenantRateTest, BackhaulIsDividedByMinimumRateAndWeight) {
   TestScenario& scenario = create_shared_backhaul();
   scenario.add_file(0, kBacklogBytes, 0, "alpha");
