@@ -8,4 +8,7 @@
 
 **Cost.** One more comparison with the markers for each file of such a directory.
 
+The tester's script still fails, as it did before bug 1502: where the listing has the marker first, a file whose attributes have changed since waits with an alert. The manual
+therefore asks for the marker after any `chmod`. Declaring those files too would cover a backdated write.
+
 **Test.** `test_marker_of_a_renamed_directory_covers_a_file_of_its_tick_after_a_chmod`.

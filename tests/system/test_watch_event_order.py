@@ -132,6 +132,25 @@ def test_marker_of_a_renamed_directory_covers_a_file_of_its_tick_after_a_chmod(f
     assert list_sizes(source, directory) == [3]
 
 
+@needs_mounts
+@pytest.mark.parametrize("has_later_marker", [False, True])
+def test_marker_of_a_renamed_directory_covers_no_later_file(fleet, has_later_marker):
+    source, directory = start_watch_with_mount(fleet, "")
+    paths = [directory / str(index) for index in range(10)]  # Most of them change within one clock tick.
+    for path in paths:
+        path.with_suffix(".tmp").mkdir()
+    wait_for_watch(source, directory)
+    with pause_process(source.process):
+        for path in paths:
+            (path.with_suffix(".tmp") / ".done").write_bytes(b"")
+            path.with_suffix(".tmp").rename(path)
+            (path / "log").write_bytes(bytes(3))
+            if has_later_marker:
+                (path / ".done").unlink()
+                (path / ".done").write_bytes(b"")
+    assert list_sizes(source, directory) == [3] * len(paths) * has_later_marker
+
+
 def test_marker_whose_event_was_dropped_covers_a_file_of_its_clock_tick(fleet):
     source, directory = start_watch(fleet, "marker")
     path, marker = directory / "scene", directory / "scene.done"

@@ -143,6 +143,7 @@ void TreeMonitor::scan_renamed_directory(const std::string& name, const std::str
     if (event && uncertain_read_count_ == 0) {
       handle_event(later_name, event->mask, event->cookie, observer);
     } else {
+      observer.on_later_entry(later_name);
       scan_entry(later_name, observer);
     }
   }

@@ -33,6 +33,8 @@ class TreeObserver {
   /// if that was outside the tree. Within an ignored directory, only a file's name is known.
   virtual void on_renamed_entry(const std::string& name, const std::string& previous_name,
                                 bool is_ancestor_renamed) = 0;
+  /// Precedes the Found report of an entry that was created or written after the rename of its directory.
+  virtual void on_later_entry(const std::string& name) = 0;
   /// Reports the creation of a file within an ignored directory.
   virtual void on_ignored_file(const std::string& name) = 0;
   /// Follows the reports of the entries of a directory that a rename has put at `name`, unless one of them is later.

@@ -231,6 +231,8 @@ class WatchSession final : private TreeObserver {
         .is_renamed = is_ancestor_renamed || settings_.completion != CompletionMode::Observed ||
                       !temporary_files_.record_rename(name, previous_name),
         .event_number = is_ancestor_renamed ? get_event_number(previous_name) : ++event_count_};
+    if (entry->second.event_number == 0 && find_marker_target(settings_, name))
+      entry->second.event_number = ++event_count_;
     const TimePoint now = TimePoint::clock::now();
     if (previous != pending_.end() && previous->second.check_time && !read_entry_status(settings_, previous_name))
       schedule_check(previous, now);
@@ -243,6 +245,15 @@ class WatchSession final : private TreeObserver {
     if (status && S_ISREG(status->st_mode))
       apply_new_marker(name, creates_marker ? to_duration(status->st_ctim) : find_write_time(settings_, name));
     is_marker_moved_ = false;
+  }
+
+  /// It follows the markers that the rename has brought. Its order with another later entry is unknown.
+  void on_later_entry(const std::string& name) override {
+    if (!settings_.accepts_markers() || find_marker_target(settings_, name)) return;
+    const auto entry = add_entry(name);
+    if (entry == pending_.end()) return;
+    entry->second.event_number = ++event_count_;
+    entry->second.is_declared = false;
   }
 
   void on_ignored_file(const std::string& name) override { temporary_files_.record_ignored_file(name); }
