@@ -47,3 +47,16 @@ def test_listing_without_the_history_reports_a_lost_last_entry_of_an_earlier_ver
     if "first" not in result.stdout:
         pytest.fail(result.stderr)
     assert result.returncode == 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a tenant cannot read the ID of the store")
+def test_head_record_from_before_an_adoption_fails_no_listing_of_a_tenant(site):
+    site.send_file("scene")
+    site.ground.stop()
+    # An earlier version has adopted a live backup, whose head record is newer than its log.
+    [path] = site.directory.glob("store/.crossflow/log-chains/*/head-*")
+    path.write_text(2 * f"7 2 {path.read_text().split()[2]}\n")
+    list_releases(site, "--since", "1h").check_returncode()
+    command = ["strace", "-fo", "/dev/null", "-P", "store/.crossflow/identity/current", "-e",
+               "inject=openat:error=EACCES", *list_releases(site, "--since", "1h").args]
+    assert subprocess.run(command, cwd=site.directory).returncode == 0

@@ -1,5 +1,7 @@
 #include "storage/release_protocol/release_log.hpp"
 
+#include <tuple>
+
 #include "base/field_parser.hpp"
 #include "base/parallel_loop.hpp"
 #include "base/timestamp.hpp"
@@ -12,6 +14,8 @@ namespace {
 constexpr std::size_t kPageReleaseCount = 1024;
 constexpr std::uint64_t kMaxProbeDistance = 1024;
 constexpr std::size_t kMaxReadAheadCount = 256;
+/// The number of entries after which the head of a chain moves to another record.
+constexpr std::uint64_t kHeadKeyInterval = 512;
 
 std::uint64_t count_entries(const HistoryHeads& heads) {
   std::uint64_t count = 0;
@@ -49,6 +53,15 @@ Result<bool> is_early_entry(StoreBackend& backend, const std::string& tenant, co
   return true;
 }
 
+Result<LogHead> read_head_record(StoreBackend& backend, const std::string& key) {
+  ASSIGN_OR_RETURN(const auto text, backend.read_record(key));
+  std::string_view fields = text ? *text : std::string_view();
+  LogHead head;
+  if (!take_number(fields, ' ', head.store_id) || !take_number(fields, ' ', head.number)) return LogHead();
+  head.latest_release_time = parse_timestamp(std::string(take_field(fields, '\n'))).value_or(WallTime());
+  return text == encode_log_head(head) ? head : LogHead();
+}
+
 /// Returns whether the closed chain lacks its last entry, and its head record dates all releases before `start_time`.
 Result<bool> has_early_lost_end(StoreBackend& backend, const std::string& tenant, const LogChain& entry,
                                 WallTime start_time) {
@@ -78,8 +91,9 @@ std::string get_log_end_key(const std::string& tenant, const HistoryChain& chain
   return fmt::format("{}-{}", get_log_chain_key(tenant, chain), number);
 }
 
-std::string get_log_head_key(const std::string& tenant, const HistoryChain& chain) {
-  return fmt::format("{}/{}/head-{}", kLogChainArea, tenant, get_chain_name(chain));
+std::string get_log_head_key(const std::string& tenant, const HistoryChain& chain, std::uint64_t base_number) {
+  const std::string key = fmt::format("{}/{}/head-{}", kLogChainArea, tenant, get_chain_name(chain));
+  return base_number == 0 ? key : fmt::format("{}.{}", key, base_number);
 }
 
 std::string encode_log_head(const LogHead& head) {
@@ -89,12 +103,24 @@ std::string encode_log_head(const LogHead& head) {
 }
 
 Result<LogHead> read_log_head(StoreBackend& backend, const std::string& tenant, const HistoryChain& chain) {
-  ASSIGN_OR_RETURN(const auto text, backend.read_record(get_log_head_key(tenant, chain)));
-  std::string_view fields = text ? *text : std::string_view();
-  LogHead head;
-  if (!take_number(fields, ' ', head.store_id) || !take_number(fields, ' ', head.number)) return LogHead();
-  head.latest_release_time = parse_timestamp(std::string(take_field(fields, '\n'))).value_or(WallTime());
-  return text == encode_log_head(head) ? head : LogHead();
+  ASSIGN_OR_RETURN(LogHead head, read_head_record(backend, get_log_head_key(tenant, chain)));
+  if (head.number < kHeadKeyInterval) return head;
+  const std::uint64_t base_number = head.number;
+  ASSIGN_OR_RETURN(const LogHead later_head, read_head_record(backend, get_log_head_key(tenant, chain, base_number)));
+  if (later_head.number > head.number && later_head.store_id == head.store_id) head = later_head;
+  head.base_number = base_number;
+  return head;
+}
+
+Result<LogHead> write_log_head(StoreBackend& backend, const std::string& tenant, const HistoryChain& chain,
+                               LogHead head) {
+  const std::string key = get_log_head_key(tenant, chain, head.base_number);
+  if (head.number < head.base_number + kHeadKeyInterval)
+    return backend.replace_record(key, encode_log_head(head)).map([&] { return head; });
+  RETURN_IF_ERROR(backend.replace_record(get_log_head_key(tenant, chain), encode_log_head(head)));
+  if (head.base_number > 0) std::ignore = backend.remove_record(key);  // No reader finds it any longer.
+  head.base_number = head.number;
+  return head;
 }
 
 std::string get_chain_summary_key(const std::string& tenant, std::uint64_t number) {

@@ -36,12 +36,17 @@ struct LogHead {
   std::uint64_t store_id = 0;  ///< A backup can have a head record that is newer than its log.
   std::uint64_t number = 0;    ///< Of an entry that has been durable.
   WallTime latest_release_time;
+  std::uint64_t base_number = 0;  ///< Not encoded. If it is not 0, later numbers are in the record with this suffix.
 };
 
-std::string get_log_head_key(const std::string& tenant, const HistoryChain& chain);
+std::string get_log_head_key(const std::string& tenant, const HistoryChain& chain, std::uint64_t base_number = 0);
 std::string encode_log_head(const LogHead& head);
 /// The result has the number 0 if the record is absent or damaged.
 Result<LogHead> read_log_head(StoreBackend& backend, const std::string& tenant, const HistoryChain& chain);
+/// `head` has the base_number of its predecessor, and the result the new one. A long chain changes the key regularly,
+/// because a versioned bucket keeps every write, and MinIO rewrites the list of a key's versions each time.
+Result<LogHead> write_log_head(StoreBackend& backend, const std::string& tenant, const HistoryChain& chain,
+                               LogHead head);
 
 /// Chain summary N is an immutable record of the ends of at least N * kChainSummaryInterval closed chains, so that a
 /// cursor need not list them.

@@ -21,7 +21,8 @@ Result<> remove_records_of_absent_entries(StoreBackend& backend, const std::stri
       return backend.sync_records(get_parent_path(key)).map([] { return true; });
     };
     ASSIGN_OR_RETURN(const LogHead head, read_log_head(backend, tenant, entry.chain));
-    RETURN_IF_ERROR(remove_unless_present(get_log_head_key(tenant, entry.chain), head.number));
+    for (const std::uint64_t base_number : {std::uint64_t{0}, head.base_number})
+      RETURN_IF_ERROR(remove_unless_present(get_log_head_key(tenant, entry.chain, base_number), head.number));
     // The end records of a chain have consecutive numbers. Each can precede its own entry, but not the one before.
     for (std::uint64_t number = entry.end_number.value_or(0); number > 0; --number) {
       const std::string key = get_log_end_key(tenant, entry.chain, number);
@@ -40,11 +41,12 @@ Result<> ReleaseLogImport::start_import(std::uint64_t store_id, const std::strin
   const std::string store_key = get_log_import_key(store_id);
   const std::string node_key = fmt::format("{}-{}", store_key, node);
   const std::string copy_key = fmt::format("{}-copy-{:.16}", store_key, to_hex(compute_sha256(as_byte_view(copy_id))));
-  ASSIGN_OR_RETURN(is_new_copy_, copy_id.empty() ? false : backend_.has_entry(copy_key).map(std::logical_not()));
+  const std::string heads_key = copy_key + "-heads";  // An earlier version writes copy_key, but keeps stale heads.
+  ASSIGN_OR_RETURN(is_new_copy_, copy_id.empty() ? false : backend_.has_entry(heads_key).map(std::logical_not()));
   ASSIGN_OR_RETURN(const bool has_node_imported, backend_.has_entry(node_key));
   if (has_node_imported && !is_new_copy_) return {};
   completion_keys_ = {node_key, store_key};
-  if (is_new_copy_) completion_keys_.push_back(copy_key);
+  if (is_new_copy_) completion_keys_.insert(completion_keys_.end(), {heads_key, copy_key});
   ASSIGN_OR_RETURN(const bool is_store_imported, backend_.has_entry(store_key));
   if (!is_store_imported || has_earlier_session || is_new_copy_) {
     ASSIGN_OR_RETURN(remaining_tenants_, store_.list_tenants());

@@ -84,7 +84,11 @@ class ReleaseLogWriter::ChainWriter {
   Result<> write_group(std::vector<LogItem> items) {
     while (true) {
       std::erase_if(items, [&](const LogItem& item) { return cached_hashes_.contains(item.line_hash); });
-      if (items.empty()) return record_head();
+      if (items.empty()) {
+        // The head is only a lower bound, so a store that refuses it, such as a full one, withholds no receipt.
+        const Result<> result = record_head();
+        return !result && result.error().code == ErrorCode::Unavailable ? result : Result<>();
+      }
       const std::uint64_t entry_count = std::ranges::min_element(items, {}, &LogItem::entry_count)->entry_count;
       if (entry_count + cached_entries_.size() < head_ || entry_count > head_ + 1) seek_entry(entry_count);
       RETURN_IF_ERROR(advance_head(items));
@@ -93,14 +97,11 @@ class ReleaseLogWriter::ChainWriter {
   }
 
   Result<> record_head() {
-    if (head_ <= recorded_head_) return {};
+    if (head_ <= recorded_head_.number) return {};
     // A repeated receipt reads only up to the entry of its file.
-    ASSIGN_OR_RETURN(const LogHead head, is_own_ ? LogHead() : read_log_head(backend_, tenant_, chain_));
-    if (head.number < head_) {
-      const std::string text = encode_log_head({store_id_, head_, latest_release_time_});
-      RETURN_IF_ERROR(backend_.replace_record(get_log_head_key(tenant_, chain_), text));
-    }
-    recorded_head_ = head_;
+    ASSIGN_OR_RETURN(const LogHead stored, is_own_ ? recorded_head_ : read_log_head(backend_, tenant_, chain_));
+    const LogHead head{store_id_, head_, latest_release_time_, stored.base_number};
+    ASSIGN_OR_RETURN(recorded_head_, stored.number < head_ ? write_log_head(backend_, tenant_, chain_, head) : stored);
     return {};
   }
 
@@ -177,7 +178,7 @@ class ReleaseLogWriter::ChainWriter {
   std::atomic<std::uint64_t> open_entry_count_ = 0;
   GroupCommit<LogItem> groups_;  // Guards the members below.
   std::uint64_t head_ = 0;
-  std::uint64_t recorded_head_ = 0;  // The head record has had at least this number.
+  LogHead recorded_head_;  // As last read or written.
   WallTime latest_release_time_;
   std::deque<std::vector<Digest>> cached_entries_;  // The hashes of the lines of the entries up to head_.
   std::set<Digest> cached_hashes_;

@@ -192,6 +192,28 @@ TEST_F(ReleaseLogTest, RepeatedReleaseCompletesTheHeadRecordAndNeverLowersIt) {
   }
 }
 
+TEST_F(ReleaseLogTest, NoHeadRecordGetsAVersionForEachEntry) {
+  std::map<std::string, int> write_counts;
+  file_system_->set_operation_hook([&](std::string_view operation, const std::string& path) {
+    if (operation == "rename" && path.find("/head-") != std::string::npos) ++write_counts[path];
+    return Result<>();
+  });
+  write_chain(1, 1100);
+  file_system_->set_operation_hook({});
+  EXPECT_FALSE(write_counts.empty());
+  for (const auto& [path, count] : write_counts) EXPECT_LE(count, 520) << path;
+  EXPECT_EQ(require_value(read_log_head(*backend_, "acme", {1, 1, 0})).number, 1100U);
+  EXPECT_LE(require_value(backend_->list_entries("log-chains/acme")).size(), 3U);
+}
+
+TEST_F(ReleaseLogTest, StoreThatRefusesTheHeadRecordDelaysNoReceipt) {
+  file_system_->set_operation_hook([](std::string_view /*operation*/, const std::string& path) {
+    return path.find("/head-") != std::string::npos ? make_error(ErrorCode::NoSpace, "injected error") : Result<>();
+  });
+  write_chain(1, 2);
+  EXPECT_EQ(read_page().releases.size(), 2U);
+}
+
 TEST_F(ReleaseLogTest, HeadRecordMarksNoLossIfItIsDamagedOrFromBeforeAnAdoption) {
   write_chain(1, 3);
   const std::string key = get_log_head_key("acme", {1, 1, 0});
@@ -262,6 +284,11 @@ TEST_F(ReleaseLogTest, RunningImportPreventsALossReportOnlyIfItListsTheRelease) 
     if (imports_first) require_value(backend_->replace_record(get_log_end_key("acme", chain, head.number + 1), "\n"));
     for (const std::string& name : require_value(backend_->list_entries("log-chains"))) {
       if (name.starts_with(".imported")) require_value(backend_->remove_record("log-chains/" + name));
+    }
+    if (is_new_copy && !imports_first) {  // An earlier version has imported the copy, and ignored its head records.
+      const std::string digest = to_hex(compute_sha256(as_byte_view(require_value(backend_->read_copy_id()))));
+      require_value(
+          backend_->create_record(fmt::format("{}-copy-{:.16}", get_log_import_key(head.store_id), digest), "\n"));
     }
     GuardedStore store(make_directory_location(get_posix_file_system(), root), {}, {.seed = 2}, /*node=*/1);
     if (imports_first) require_value(store.check_store());
