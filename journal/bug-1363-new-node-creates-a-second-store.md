@@ -1,14 +1,16 @@
 # Bug 1363: a new ground node created a store in an empty mount point
 
 **Found.** By the tester of the clients' records, a model. A ground node without its state directory started while the second of two stores was unmounted.
-It created a store there, and `releases list` exited with 0 after 6 of 10 releases.
+It created a store there, and `releases list` exited with 0 after 6 of 10 releases. The fourth tester of the history, a model, then showed that
+`fleet cancel` was confirmed in such a store, and that the files were released later.
 
 **Cause.** Without state, the node could not tell the empty mount point from a new store, and did not consult the first store.
 
 **Fix.** A node that knows no used store creates none while another of its locations has a history. Its first link tells it which stores the fleet has, so
-a new fleet whose second store appears late needs no operator.
+a new fleet whose second store appears late needs no operator. A process that has used a store creates no other in its location, and a node without
+state records no cancellation before its first link.
 
-**Cost.** Before a creation, one list in each other store, and a wait if that list hangs.
+**Cost.** Before a creation, one list in each other store, and a wait if that list hangs. A replaced ground node confirms a cancellation only after its first link.
 
 **Still open.** A node that can read no used store, as with a single location, still creates one. Before its first link, it has the same state as the first
 node of a new fleet.

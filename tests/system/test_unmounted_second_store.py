@@ -1,11 +1,13 @@
 """A ground node without its state starts while a store is unmounted, or a new fleet gets its second store late."""
 
+import json
 import shutil
 import subprocess
 from pathlib import Path
 
 import pytest
-from local_fleet import BINARY, LocalFleet, wait_until
+from fleet_operator import Operator
+from local_fleet import BINARY, TENANT, LocalFleet, wait_until
 from test_store_identity import list_released_ids, send_file, wait_for_fault, wait_for_receipt
 
 FILE_IDS = [f"scene-{index}" for index in range(10)]
@@ -60,6 +62,43 @@ def test_second_store_of_a_new_fleet_is_created_after_the_first_has_releases(fle
     second_store.mkdir()
     for file_id in FILE_IDS:
         wait_for_receipt(fleet, file_id)
+
+
+def test_ground_node_without_a_link_creates_no_store_after_an_unmount(fleet: LocalFleet) -> None:
+    fleet.add_chain()
+    ground = fleet.nodes["ground"]
+    ground.start()
+    wait_until(lambda: ground.send_request("GET", "/v1/stores").json["stores"][0]["id"])
+    fleet.store_directory.rename(fleet.directory / "volume")
+    fleet.store_directory.mkdir()
+    identity_path = fleet.store_directory / ".crossflow/identity/current"
+    wait_until(lambda: "holds no delivery store" in str(ground.get_faults()) or identity_path.exists())
+    assert not identity_path.exists()
+
+
+@pytest.mark.parametrize("arguments", [[f"{TENANT}/waiting"], ["--product", f"{TENANT}/product"]])
+def test_replaced_ground_node_confirms_no_cancellation_before_its_first_link(fleet: LocalFleet,
+                                                                             arguments: list[str]) -> None:
+    """The first store is mounted late, so the node creates the second one in its empty mount point."""
+    second_store = add_second_store(fleet)
+    second_store.mkdir()
+    ground, operator = fleet.nodes["ground"], Operator(fleet)
+    fleet.start_nodes()
+    telemetry_path = fleet.store_directory / ".crossflow/commands/telemetry.1/ground"
+    wait_until(lambda: telemetry_path.exists() and b"source" in telemetry_path.read_bytes())
+    for node in ground, fleet.nodes["station"]:
+        node.stop()
+    first_volume = fleet.store_directory.rename(fleet.directory / "volume")
+    for directory in second_store, fleet.directory / "ground":
+        shutil.rmtree(directory)
+    second_store.mkdir()
+    ground.start()
+    wait_until((second_store / ".crossflow/identity/current").exists)
+    first_volume.rename(fleet.store_directory)
+    wait_until(lambda: operator.get_node("source") and not ground.get_faults())
+    command = [BINARY, "fleet", "cancel", *arguments, "--node", "source", "--no-wait", "--json"]
+    result = subprocess.run(command, capture_output=True, text=True, timeout=60, env=operator.environment)
+    assert json.loads(result.stdout)["ledger_outcome"] is None
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the first node of a new fleet has the same state")

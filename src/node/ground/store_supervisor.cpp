@@ -134,13 +134,20 @@ void StoreSupervisor::resolve_publication(const FileKey& key, bool was_published
       std::move(callback));
 }
 
+Result<> StoreSupervisor::check_fleet_knowledge() const {
+  if (may_announce_ || !passed_stores_.empty()) return {};
+  return make_error(ErrorCode::Unavailable, "the node has never had a link, so it may not know the fleet's store");
+}
+
 void StoreSupervisor::cancel_file(const FileKey& key, std::function<void(Result<LedgerRecord>)> callback) {
+  if (const Result<> result = check_fleet_knowledge(); !result) return callback(tl::make_unexpected(result.error()));
   submit_monitored_call(
       *monitor_, combined_store_->get_store_index(key), poll_time_,
       [this, key] { return combined_store_->cancel_file({key}); }, std::move(callback));
 }
 
 void StoreSupervisor::cancel_product(const FileKey& product, std::function<void(Result<>)> callback) {
+  if (const Result<> result = check_fleet_knowledge(); !result) return callback(result);
   submit_monitored_call(
       *monitor_, combined_store_->get_store_index(product), poll_time_,
       [this, product] { return crossflow::cancel_product(*combined_store_, product); }, std::move(callback));

@@ -59,6 +59,9 @@ class StoreSupervisor {
     std::optional<std::uint64_t> version;
   };
 
+  /// Fails while neither the node's state nor a neighbor has told it the fleet's stores. It may then have created a
+  /// store in an empty mount point, where a cancellation would prevent no release.
+  [[nodiscard]] Result<> check_fleet_knowledge() const;
   void pass_known_stores(WallTime wall_time);
   void start_check(std::size_t index, TimePoint now);
 

@@ -158,6 +158,9 @@ auto GuardedStore::open_session(const KnownStores& known, WallTime now) -> Resul
     if (!is_trusted)
       return make_error(ErrorCode::Conflict, "no ground node of this fleet has signed it, and no neighbor knows it");
   }
+  // Before its first link, `known` lacks even the stores that this process has opened.
+  if (!contents.has_format && closure_count_ > 0)
+    return make_error(ErrorCode::Conflict, "it holds no delivery store, but this process has used one there");
   if (!contents.has_format) RETURN_IF_ERROR(check_other_locations(known));
   if (!contents.has_format && location_.authorize_creation)
     RETURN_IF_ERROR(location_.authorize_creation(/*is_adoption=*/false));
