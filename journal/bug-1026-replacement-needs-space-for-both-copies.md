@@ -13,4 +13,6 @@ then ends early or has other contents.
 
 **Still open.** The refusal is explicit and loses nothing, which is better than each of those.
 
+**Cost.** None.
+
 **Test.** `SpoolVolumeTest.FailedCopyIsReplacedOnAVolumeWithoutSpaceForBoth` is expected to fail.

@@ -16,4 +16,6 @@ like the other two.
 grows without limit. The test shows a second window: another node's release enters the index only at the next check, about 2 s later. Closing
 it needs a read of every history chain before each commit. Both need two deletions inside `.crossflow/`, so neither was built.
 
+**Cost.** None.
+
 **Test.** `NeverRepeatsReleaseThatLacksItsMarkAndItsIndexEntry` is expected to fail.

@@ -9,4 +9,6 @@ discard a repeated file ID.
 
 **Second reading.** The proof holds. A clock cannot help, because the power loss can last as long as the other history.
 
+**Cost.** None.
+
 **Test.** `NeverRepeatsReleaseAfterARestoreOfTheStoreAndAllNodes` is expected to fail.

@@ -8,4 +8,6 @@ the second server, so it signs one for the first. The history detects the loss a
 
 **Second reading.** The proof holds. Keeping the satellite's copy for a time after the receipt would help only with servers that sync within that time.
 
+**Cost.** None.
+
 **Test.** `ReleaseSurvivesThePowerLossOfAServerThatRepliesBeforeItsSync` is expected to fail.

@@ -6,11 +6,13 @@ It created a store there, and `releases list` exited with 0 after 6 of 10 releas
 
 **Cause.** Without state, the node could not tell the empty mount point from a new store, and did not consult the first store.
 
-**Fix.** A node that knows no used store creates none while another of its locations has a history. Its first link tells it which stores the fleet has, so
+**Fix.** A node creates no store unless it knows the first history chain of each other location. A first version accepted any known chain, which a tester bypassed
+with the own releases of a replaced site. Its first link tells it which stores the fleet has, so
 a new fleet whose second store appears late needs no operator. A process that has used a store creates no other in its location, and a node without
 state records no cancellation before its first link.
 
 **Cost.** Before a creation, one list in each other store, and a wait if that list hangs. A replaced ground node confirms a cancellation only after its first link.
+Nodes forget old chains, so a store that first appears after three restarts of a ground node that has released files needs `store adopt --create`.
 
 **Still open.** A node that can read no used store, as with a single location, still creates one. Before its first link, it has the same state as the first
 node of a new fleet.

@@ -53,6 +53,24 @@ def test_replaced_ground_node_creates_no_store_beside_one_that_is_in_use(fleet: 
     send_file(fleet, "later", "--wait")
 
 
+def test_releases_of_a_replaced_site_allow_no_creation_of_a_second_store(fleet: LocalFleet) -> None:
+    second_store = add_second_store(fleet)
+    second_store.mkdir()
+    replace_ground_node_without_a_volume(fleet, second_store)
+    fleet.nodes["source"].stop()
+    for name in "station", "source":
+        shutil.rmtree(fleet.directory / name)
+    fleet.start_nodes()
+    for file_id in FILE_IDS:
+        send_file(fleet, f"later-{file_id}")
+    wait_until(lambda: any(file_id.startswith("later") for file_id in list_released_ids(fleet.store_directory)))
+    ground = fleet.nodes["ground"]
+    ground.stop()
+    ground.start()
+    wait_until(lambda: ground.get_faults() or list(second_store.iterdir()))
+    assert list(second_store.iterdir()) == []
+
+
 def test_second_store_of_a_new_fleet_is_created_after_the_first_has_releases(fleet: LocalFleet) -> None:
     second_store = add_second_store(fleet)
     fleet.start_nodes()

@@ -186,7 +186,6 @@ auto GuardedStore::open_session(const KnownStores& known, WallTime now) -> Resul
 }
 
 Result<> GuardedStore::check_other_locations(const KnownStores& known) const {
-  if (std::ranges::any_of(known, [](const auto& store) { return is_used(store.first, store.second); })) return {};
   for (std::size_t index = 0; index < all_locations_.size(); ++index) {
     if (index == position_.index) continue;
     const StoreLocation& other = all_locations_[index];
@@ -194,11 +193,13 @@ Result<> GuardedStore::check_other_locations(const KnownStores& known) const {
       return list_history_directories(*backend);
     });
     // One failed store must not prevent the creation of the others in a new fleet.
-    if (directories && !directories->empty()) {
-      return make_error(ErrorCode::Conflict,
-                        "it holds no delivery store, but {} is in use, and no neighbor has reported the fleet's stores",
-                        other.name);
-    }
+    if (!directories || directories->empty()) continue;
+    const auto has_first_chain = [&](const auto& store) { return store.second.contains(directories->front().chain); };
+    if (std::ranges::any_of(known, has_first_chain)) continue;
+    return make_error(
+        ErrorCode::Conflict,
+        "it holds no delivery store, but {} is in use, and its history is older than this node's knowledge",
+        other.name);
   }
   return {};
 }

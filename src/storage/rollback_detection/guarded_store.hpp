@@ -97,8 +97,8 @@ class GuardedStore final : public DeliveryStore {
   // These require open_mutex_.
   Result<SessionPointer> refresh_session();
   Result<SessionPointer> open_session(const KnownStores& known, WallTime now);
-  /// Fails with Conflict if another location has a history although `known` has no used store. The node has then lost
-  /// its state, and cannot tell whether this location is new or an empty mount point.
+  /// Fails with Conflict if `known` lacks the first history chain of another location. It may then lack the store of
+  /// this location too, which may be an empty mount point.
   [[nodiscard]] Result<> check_other_locations(const KnownStores& known) const;
   /// Fails with Conflict if a copy of a remote store has appeared since this process refused the location, unless an
   /// operator has adopted it. A bucket cannot be renamed into place, so its restore may still be running.
