@@ -53,7 +53,7 @@ A was not kept. On 921 unseen fleets it changed nothing: 21 violations before an
 The lower tolerances leave 90127 at the limit, with 0.80 in their worst runs, and cause more reports. The limit of 0.5 s only moves the violations: of 673 other fleets, 10 violated the promise instead of 11,
 and 9 instead of 6 had a standing backlog under 0.85. None was kept.
 
-**Scaled weights.** A prototype divided each weight by the policy's largest before a message rounds it. Neither fleet then violated the property in 30 runs. But older satellites send undivided weights,
+**Scaled weights.** A prototype divided each weight by the policy's largest before a message rounds it. Fleet 80020 then kept the property in all 30 runs, and the two ratios of fleet 70026 differed by under 10^-8. But older satellites send undivided weights,
 so the shares of a fleet in its upgrade would be wrong by that factor. It was dropped.
 
 **Still open.** Fleet 75 belongs to the first cause. Its mean is 0.815, and 2 of 12 runs miss the promise. Changes outside the mesh made the run of `FleetSampleTest` one of those, with 0.784.

@@ -83,7 +83,7 @@ TEST(KnownMissTest, ScalingAllWeightsChangesNoShareBehindAFailingDownlink) {
   const double ratio = simulate_scenario(fleet.scenario).scores.worst_window.value().ratio;
   const Scenario scaled = make_property_case(fleet, FleetProperty::ScaledWeights).variant;
   const double scaled_ratio = simulate_scenario(scaled).scores.worst_window.value().ratio;
-  EXPECT_NONFATAL_FAILURE(EXPECT_NEAR(scaled_ratio, ratio, 1e-9), "scaled_ratio");
+  EXPECT_NONFATAL_FAILURE(EXPECT_NEAR(scaled_ratio, ratio, 1e-6), "scaled_ratio");
 }
 
 }  // namespace
