@@ -31,7 +31,7 @@ void RecordTable::update_totals(const StoredRecord& stored, int sign) {
   totals_.open_record_count += factor;
   totals_.lost_record_count += stored.is_lost ? factor : 0;
   totals_.inline_bytes += factor * record.handle.inline_bytes;
-  totals_.pending_index_bytes += factor * estimate_index_frame_bytes(record);
+  totals_.pending_index_bytes += factor * count_pending_frames(record.status) * estimate_index_frame_bytes(record);
   if (record.status.state != SpoolState::Active || record.status.is_paused) return;
   std::int64_t& active_count = active_counts_[record.key.tenant];
   active_count += sign;

@@ -10,6 +10,9 @@
 
 namespace crossflow {
 
+/// The index frames that are reserved for an open record: its final one, and that of its resumption.
+inline std::uint64_t count_pending_frames(const SpoolStatus& status) { return status.is_paused ? 2 : 1; }
+
 /// Thread-safe, and performs no I/O.
 class RecordTable {
  public:
@@ -40,7 +43,7 @@ class RecordTable {
     std::uint64_t open_record_count = 0;
     std::uint64_t lost_record_count = 0;
     std::uint64_t inline_bytes = 0;
-    /// What the index needs to make every record final.
+    /// What the index needs to resume every record and make it final.
     std::uint64_t pending_index_bytes = 0;
   };
   [[nodiscard]] Totals get_totals() const;

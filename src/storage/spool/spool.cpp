@@ -150,8 +150,11 @@ class DiskSpool final : public Spool, private UploadTarget, private MigrationTar
         freed_files[update.key] = {stored->record.handle, get_charge(*stored), becomes_final};
       if (is_client_request(stored->record.status, update.status)) {
         requested_keys.insert(update.key);
+        // The change's own frame, and those that it adds to the reservation or takes from it.
+        const std::uint64_t frame_count =
+            1 + count_pending_frames(update.status) - count_pending_frames(stored->record.status);
         if (update.status.state == stored->record.status.state && !update.status.is_discarded)
-          repeatable_bytes += estimate_index_frame_bytes(stored->record);
+          repeatable_bytes += frame_count * estimate_index_frame_bytes(stored->record);
         RETURN_IF_ERROR(import_held_file(stored->record.handle.pack));
       }
       stored->record.status = update.status;
