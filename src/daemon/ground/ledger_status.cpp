@@ -37,14 +37,13 @@ bool is_ended_by(const LedgerRecord& record, const std::string& node_name, const
 Result<bool> is_acknowledgeable(DeliveryStore& store, const LedgerRecord& record) {
   ASSIGN_OR_RETURN(bool is_published, store.is_published(record));
   if (!is_published) return false;
-  const bool has_content = store.open_release(record).has_value();
   RETURN_IF_ERROR(store.access_records([&](StoreBackend& backend) -> Result<> {
     ASSIGN_OR_RETURN(const bool is_marked, backend.has_entry(get_unresolved_key(record.key.file)));
-    if (has_content && !is_marked) return {};
+    const Attempt attempt = get_released_attempt(record);
+    if (!is_marked && backend.open_release(backend.get_release_path(attempt, record.release->name))) return {};
     ASSIGN_OR_RETURN(const std::string copy_id, backend.read_copy_id());
     if (copy_id.empty()) return {};
-    ASSIGN_OR_RETURN(const Publication publication,
-                     backend.finish_publication({get_released_attempt(record), &*record.release}));
+    ASSIGN_OR_RETURN(const Publication publication, backend.finish_publication({attempt, &*record.release}));
     is_published = publication.state == PublicationState::Complete;
     return {};
   }));

@@ -273,6 +273,7 @@ Result<> StoreSession::open_history() {
   RETURN_IF_ERROR(run_in_parallel(directories.size(), find_head, backend_.get_max_caller_count()).get_first_failure());
   RETURN_IF_ERROR(load_entries());
   const auto is_own = [&](const HistoryDirectory& directory) { return directory.chain.node == chain_.node; };
+  backend_.update_origin_time();
   copy_id_ = backend_.read_copy_id().value_or("");  // A full store must open, although that call may write.
   return log_import_.start_import(identity_.id, copy_id_, chain_.node, std::ranges::any_of(directories, is_own));
 }

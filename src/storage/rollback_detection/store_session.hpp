@@ -42,7 +42,10 @@ class StoreSession {
   /// call is doing that.
   Result<> audit_store();
   /// Returns whether the location now holds another copy of the store than at open_history().
-  bool is_replaced_by_copy() { return backend_.read_copy_id().value_or(copy_id_) != copy_id_; }
+  bool is_replaced_by_copy() {
+    backend_.update_origin_time();
+    return backend_.read_copy_id().value_or(copy_id_) != copy_id_;
+  }
 
   [[nodiscard]] bool is_in_history(const FileKey& key) { return index_.find_outcome_hash(key).has_value(); }
   [[nodiscard]] bool has_free_reads() const { return backend_.has_free_reads(); }

@@ -148,6 +148,8 @@ class StoreBackend {
   [[nodiscard]] virtual bool has_staging_entry(const Attempt& /*attempt*/) const { return true; }
   /// Returns a text that differs for each copy of a store that can be told from its original, and is otherwise empty.
   virtual Result<std::string> read_copy_id() { return ""; }
+  /// Keeps a restore in place from preserving the copy ID. Blocks while the volume is frozen, so no query may call it.
+  virtual void update_origin_time() {}
   /// Fails with NoSpace if only the space is left that is reserved for the records of files that the store has.
   virtual Result<> check_reserve() { return {}; }
   /// Returns the size of the record whose creation shows that the store can take a segment of `byte_count` bytes.

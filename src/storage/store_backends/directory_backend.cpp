@@ -164,6 +164,7 @@ class DirectoryBackend final : public StoreBackend {
 
   [[nodiscard]] bool has_free_reads() const override { return true; }
   Result<std::string> read_copy_id() override { return publisher_.read_copy_id(); }
+  void update_origin_time() override { publisher_.update_origin_time(); }
   Result<> check_reserve() override { return space_.check_space(0); }
 
   /// An upload has all its blocks. A store that counted as full would stop it, and with it the only way to free space.
@@ -300,15 +301,22 @@ class DirectoryBackend final : public StoreBackend {
   Result<> remove_release(const Attempt& attempt) override {
     const Attempt removed{attempt.file, "removed-" + attempt.id};
     const std::string tenant_path = root_ + "/" + attempt.file.tenant;
-    // Without this check, a removed staging area would look like a release that is already gone.
+    const std::string release_path = tenant_path + "/" + attempt.file.file_id;
+    // An operator may have removed the staging area.
     invalidate_missing_directories(check_writable_directory(file_system_, get_parent_path(get_staging_path(removed))));
     RETURN_IF_ERROR(create_parent_directories(removed.get_key(kStagingArea)));
     // Without the proof, a later query only needs an operator's answer, so a full store can still drain.
     std::ignore = publisher_.renew_proof(attempt);
-    const Result<> result = file_system_.rename_directory(tenant_path + "/" + attempt.file.file_id,
-                                                          get_staging_path(removed), /*leaves_tombstone=*/false);
+    const Result<> result =
+        file_system_.rename_directory(release_path, get_staging_path(removed), /*leaves_tombstone=*/false);
     // NotFound can follow a call that failed after its rename, so the remaining steps run in both cases.
     RETURN_IF_ERROR(ignore_error(ErrorCode::NotFound, result));
+    if (!result) {
+      // The absent path can also be the parent of the rename's target.
+      ASSIGN_OR_RETURN(const PathKind kind, file_system_.get_path_kind(release_path));
+      if (kind == PathKind::Directory)
+        return make_error(ErrorCode::Io, "cannot remove {}: {}", release_path, result.error().message);
+    }
     RETURN_IF_ERROR(ignore_error(ErrorCode::NotFound, file_system_.sync_directory(tenant_path)));
     return abort_attempt(removed);
   }

@@ -27,11 +27,8 @@ class DirectoryPublisher {
   Result<bool> is_published(const Attempt& first_attempt);
   Result<> resolve_publication(const Attempt& attempt, bool was_published);
   std::vector<std::string> create_unpublished_markers(std::span<const Attempt> attempts);
-  /// A ground node calls it at each check of the store.
-  Result<std::string> read_copy_id() {
-    origin_.update_modification_time();
-    return origin_.read_copy_id();
-  }
+  Result<std::string> read_copy_id() { return origin_.read_copy_id(); }
+  void update_origin_time() { origin_.update_modification_time(); }
   /// In a copy of the store, proves the publication of a release that is present and intact, as a source's query would.
   /// Creates no record in a store that lacks its origin, as during a restore.
   Result<> renew_proof(const Attempt& first_attempt);

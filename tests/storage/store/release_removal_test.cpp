@@ -37,5 +37,21 @@ TEST(ReleaseRemovalTest, RetryAfterAFailedSyncDeletesTheContentDurably) {
   }
 }
 
+TEST(ReleaseRemovalTest, FailsIfTheStagingAreaIsDeletedBeforeTheRename) {
+  SimulatedDisk disk(1);
+  const auto process = disk.mount_file_system();
+  const auto observer = disk.mount_observer();
+  const auto store = require_value(open_directory_store(*process, "store", {}));
+  const FileKey key{"imaging", "scene"};
+  require_value(SampleFile(key, 1, 10).deliver_file(*store));
+  const LedgerRecord record = require_value(store->read_record(key)).value();
+
+  process->set_operation_hook([&](std::string_view operation, const std::string& /*path*/) {
+    return operation.starts_with("rename") ? remove_tree(*observer, "store/.crossflow/staging") : Result<>();
+  });
+  EXPECT_FALSE(store->remove_release(record));
+  EXPECT_EQ(observer->has_path("store/imaging/scene"), true);
+}
+
 }  // namespace
 }  // namespace crossflow
