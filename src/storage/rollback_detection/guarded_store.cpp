@@ -343,7 +343,7 @@ Result<bool> GuardedStore::adopt_store(bool may_create) {
   RETURN_IF_ERROR(open_store_format(*backend, position_, /*is_read_only=*/false));
   if (!contents.has_trusted_owner) RETURN_IF_ERROR(write_store_owner(*backend, *credentials_));
   if (contents.has_ledger) RETURN_IF_ERROR(mark_store_as_copy(*backend));
-  RETURN_IF_ERROR(replace_store_identity(*backend, identity));
+  RETURN_IF_ERROR(advance_store_identity(*backend, contents.identity, identity));
   RETURN_IF_ERROR(refresh_session());
   return true;
 }

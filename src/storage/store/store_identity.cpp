@@ -1,6 +1,7 @@
 #include "storage/store/store_identity.hpp"
 
 #include <sstream>
+#include <tuple>
 
 namespace crossflow {
 namespace {
@@ -78,6 +79,18 @@ Result<StoreIdentity> register_store_identity(StoreBackend& backend, const Store
 
 Result<> replace_store_identity(StoreBackend& backend, const StoreIdentity& identity) {
   return backend.replace_record(kIdentityKey, encode_store_identity(identity));
+}
+
+Result<> advance_store_identity(StoreBackend& backend, const std::optional<StoreIdentity>& previous,
+                                const StoreIdentity& proposal) {
+  const std::string key = fmt::format("{}/adoption-{}", kTemporaryArea, proposal.generation);
+  ASSIGN_OR_RETURN(const std::string winner, backend.register_record(key, encode_store_identity(proposal)));
+  // The record `key` is removed only after the replacement, so a call that has missed it reads the new identity.
+  ASSIGN_OR_RETURN(const auto text, backend.read_record(kIdentityKey));
+  if (parse_store_identity(text.value_or("")) == previous)
+    RETURN_IF_ERROR(replace_store_identity(backend, parse_store_identity(winner).value_or(proposal)));
+  std::ignore = backend.remove_record(key);  // Otherwise a collector removes it.
+  return {};
 }
 
 }  // namespace crossflow

@@ -19,5 +19,9 @@ Result<std::optional<StoreIdentity>> read_store_identity(StoreBackend& backend);
 /// Writes `proposal` unless the store has an identity. Returns the durable winner.
 Result<StoreIdentity> register_store_identity(StoreBackend& backend, const StoreIdentity& proposal);
 Result<> replace_store_identity(StoreBackend& backend, const StoreIdentity& identity);
+/// Writes `proposal` unless the identity differs from `previous`, which is nullopt for an absent or damaged record.
+/// Concurrent calls with one generation all write the same proposal.
+Result<> advance_store_identity(StoreBackend& backend, const std::optional<StoreIdentity>& previous,
+                                const StoreIdentity& proposal);
 
 }  // namespace crossflow

@@ -77,6 +77,32 @@ TEST_F(GuardedStoreTest, RefusesEmptyLocationUntilItIsAdopted) {
   EXPECT_TRUE(TestNode(empty_disk, stale_known, 3, 3).release_file("third"));
 }
 
+TEST_F(GuardedStoreTest, ConcurrentAdoptionsLeaveAUsableStore) {
+  ASSERT_TRUE(node_.release_file("first"));
+  const SimulatedDisk backup = disk_.take_snapshot();
+  ASSERT_TRUE(node_.release_file("second"));
+  for (int interleaving_index = 0;; ++interleaving_index) {
+    SCOPED_TRACE(interleaving_index);
+    SimulatedDisk disk = backup.take_snapshot();
+    KnownStores known = known_;
+    TestNode first(disk, known, 2, 1);
+    TestNode second(disk, known, 3, 2);
+    int operation_count = 0;
+    first.file_system->set_operation_hook([&](std::string_view /*operation*/, const std::string& /*path*/) -> Result<> {
+      if (operation_count++ != interleaving_index) return {};
+      EXPECT_TRUE(second.store.adopt_store(/*may_create=*/false));
+      EXPECT_TRUE(second.release_file("third"));
+      return {};
+    });
+    EXPECT_TRUE(first.store.adopt_store(/*may_create=*/false));
+    first.file_system->set_operation_hook({});
+    if (operation_count <= interleaving_index) break;
+    merge_known_stores(known, first.store.get_announcement());
+    ASSERT_EQ(first.check_store(), "");
+    ASSERT_EQ(second.check_store(), "");
+  }
+}
+
 TEST_F(GuardedStoreTest, NodeWithoutMemoryWaitsForADeletedIdentity) {
   ASSERT_TRUE(node_.release_file("first"));
   const std::string path = "store/.crossflow/identity/current";
