@@ -31,8 +31,11 @@ Result<> compact_due_records(const std::vector<std::string>& stores, WallTime no
     if (location.starts_with(kS3Scheme)) return {};
     RETURN_IF_ERROR(open_selected_store(options));
     ASSIGN_OR_RETURN(const auto backend, open_store_backend(location, {.seed = draw_secure_seed()}));
-    const auto register_time = [&](const std::string& key) {
-      return backend->register_record(key, format_timestamp(now)).and_then(parse_timestamp);
+    const auto register_time = [&](const std::string& key) -> Result<WallTime> {
+      ASSIGN_OR_RETURN(const std::string text, backend->register_record(key, format_timestamp(now)));
+      if (Result<WallTime> time = parse_timestamp(text)) return time;
+      // A damaged record restarts its delay.
+      return backend->replace_record(key, format_timestamp(now)).map([&] { return now; });
     };
     ASSIGN_OR_RETURN(const WallTime probe_time, register_time(fmt::format("{}/{}", kTemporaryArea, kLegacyProbeName)));
     ASSIGN_OR_RETURN(const WallTime first_time, register_time("compaction/start"));

@@ -32,3 +32,18 @@ def test_records_are_packed_only_after_an_idle_legacy_node_is_revoked(fleet: Loc
     ground.stop()  # A restart precedes the retry of the compaction.
     ground.start()
     wait_until(is_packed)
+
+
+def test_empty_time_records_restart_their_delays(fleet: LocalFleet) -> None:
+    fleet.add_chain()
+    fleet.start_nodes()
+    send_file(fleet, "scene", "--wait")
+    ground = fleet.nodes["ground"]
+    ground.stop()
+    paths = [fleet.store_directory / ".crossflow" / key for key in ("compaction/start", "temporary/legacy-probe")]
+    for path in paths:
+        path.parent.mkdir(exist_ok=True)
+        path.write_text("")
+    ground.start()
+    wait_until(lambda: all(path.read_text() for path in paths) or ground.read_log_events("compaction_failed"))
+    assert all(path.read_text() for path in paths)
