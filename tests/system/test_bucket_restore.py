@@ -7,10 +7,10 @@ from collections.abc import Iterator
 import pytest
 from clock_offset import make_clock_environment
 from fleet_operator import Operator
-from local_fleet import TENANT, LocalFleet, run_crossflow, wait_until
+from local_fleet import PREVIOUS_BINARY, TENANT, LocalFleet, run_crossflow, wait_until
 from minio_server import BUCKET, MINIO_PROGRAM, MinioServer
 from test_store_identity import send_file, wait_for_fault, wait_for_receipt
-from test_store_restore import assert_unresolved
+from test_store_restore import assert_unresolved, needs_previous_release
 
 
 @pytest.fixture
@@ -125,6 +125,27 @@ def test_backup_of_a_bucket_without_an_origin_is_recognized(fleet: LocalFleet, m
     rewrite_keys(minio)
     fleet.start_nodes()
     assert_unresolved(fleet, "scene")
+
+
+@needs_previous_release
+@pytest.mark.parametrize("clock_offset", [
+    "+0",
+    pytest.param("-60", marks=pytest.mark.xfail(strict=True, raises=AssertionError,
+                                                reason="a restore 60 s after the creation leaves the same state")),
+])
+def test_bucket_of_an_earlier_version_needs_no_operator(fleet: LocalFleet, minio: MinioServer,
+                                                        clock_offset: str) -> None:
+    source, ground = fleet.nodes["source"], fleet.nodes["ground"]
+    ground.binary = PREVIOUS_BINARY
+    ground.environment |= make_clock_environment(clock_offset)
+    release_and_remove(fleet, minio, "scene")
+    ground.binary = None
+    ground.start()
+    send_file(fleet, "scene")
+    path = f"/v1/transfers/{TENANT}/scene"
+    wait_until(lambda: "publication" in ground.get_faults()
+               or source.send_request("GET", path).json["state"] == "acknowledged")
+    assert "publication" not in ground.get_faults()
 
 
 def test_adopted_bucket_gives_no_receipt_for_an_absent_file(fleet: LocalFleet, minio: MinioServer) -> None:
