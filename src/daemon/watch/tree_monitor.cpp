@@ -1,5 +1,7 @@
 #include "daemon/watch/tree_monitor.hpp"
 
+#include <fcntl.h>
+
 #include "api/file_reader.hpp"
 #include "api/read_lease.hpp"
 #include "api/trusted_path.hpp"
@@ -131,11 +133,13 @@ bool TreeMonitor::scan_directory(const std::string& name, TreeObserver& observer
 
 void TreeMonitor::scan_renamed_directory(const std::string& name, const std::string& previous_name,
                                          TreeObserver& observer) {
-  struct stat parent{};
-  // The root directory of FAT has no timestamps.
-  const bool has_time =
-      stat(fmt::format("{}/{}", root_, get_parent_name(name)).c_str(), &parent) == 0 && parent.st_ctim.tv_sec > 0;
-  DirectoryRename rename{name, previous_name, has_time ? to_duration(parent.st_ctim) : Duration::max()};
+  struct statx parent{};
+  // FUSE can cache a change time from before the rename. The root directory of FAT has no timestamps.
+  const bool has_time = statx(AT_FDCWD, fmt::format("{}/{}", root_, get_parent_name(name)).c_str(), AT_STATX_FORCE_SYNC,
+                              STATX_CTIME, &parent) == 0 &&
+                        parent.stx_ctime.tv_sec > 0;
+  const Duration change_time = to_duration(timespec{parent.stx_ctime.tv_sec, parent.stx_ctime.tv_nsec});
+  DirectoryRename rename{name, previous_name, has_time ? change_time : Duration::max()};
   scan_directory(name, observer, &rename);
   if (rename.later_names.empty()) observer.on_renamed_directory(name, previous_name);
   for (const auto& [later_name, event] : rename.later_names) {
