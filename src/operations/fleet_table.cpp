@@ -55,14 +55,22 @@ FleetTable::FleetTable(OperationsEnvironment environment, const WallClock& wall_
 void FleetTable::add_stored_reports(ByteView encoded, TimePoint now) {
   const auto stored = parse_protobuf<operations::StoredTelemetry>(encoded);
   if (!stored) return;
-  // A clock that was set back must not make the stored reports newer than those to come.
+  // A clock that was set back must not make the stored reports newer than those to come, or hide that one is older
+  // than another. Their ages are then only lower bounds, so they count as stale.
+  const std::uint32_t now_s = to_unix_seconds(wall_clock_, now);
+  std::uint32_t clock_step_s = 0;
+  for (const operations::StoredTelemetry::Node& node : stored->nodes())
+    clock_step_s = std::max(clock_step_s, node.summary_time_s() - std::min(node.summary_time_s(), now_s));
   const auto to_time = [&](std::uint32_t unix_seconds) {
-    return std::min(now, wall_clock_.to_time_point(WallTime(std::chrono::seconds(unix_seconds))));
+    const std::chrono::seconds time(unix_seconds - std::min(unix_seconds, clock_step_s));
+    return std::min(now, wall_clock_.to_time_point(WallTime(time)));
   };
   for (const operations::StoredTelemetry::Node& node : stored->nodes()) {
     if (entries_.contains(node.name())) continue;
     update_summary(node.name(), node.summary(), to_time(node.summary_time_s()), to_time(node.summary_time_s()));
     update_details(node.name(), node.details(), to_time(node.details_time_s()));
+    if (const auto entry = entries_.find(node.name()); clock_step_s > 0 && entry != entries_.end())
+      entry->second.telemetry.stale_time = TimePoint::min();
   }
 }
 
