@@ -67,3 +67,17 @@ def test_adopted_state_directory_gets_the_running_settings(fleet: LocalFleet) ->
     operator.run_command("adopt-spool", "source")
     wait_until((state_directory / "settings.toml").exists, 20)
     assert "5000000000" in (state_directory / "settings.toml").read_text()
+
+
+@pytest.mark.parametrize("path", ["./keys/source.key", "keys/source.crt"])
+def test_rotation_keeps_a_configured_file_that_rotated_key_file_names(fleet: LocalFleet, path: str) -> None:
+    configure_commanded_fleet(fleet)
+    source = fleet.nodes["source"]
+    source.settings["operations"]["rotated_key_file"] = path
+    operator = start_commanded_fleet(fleet)
+    contents = (fleet.directory / path).read_bytes()
+    operator.run_command("rotate-key", "source")
+    assert (fleet.directory / path).read_bytes() == contents
+    source.stop()
+    source.start()
+    operator.run_command("logs", "source")

@@ -100,6 +100,7 @@ void read_operations(ConfigurationTable& table, NodeConfiguration& configuration
   settings.rotated_key_file = table.get_path("rotated_key_file").value_or(settings.rotated_key_file);
   if (settings.rotated_key_file == configuration.credential_files.private_key)
     table.reject_key("rotated_key_file", "expected another file than keys.private_key");
+  settings.rotated_key_file = select_rotated_key_path(settings.rotated_key_file, configuration.credential_files);
   settings.upload_directory = table.get_path("upload_directory");
   if (settings.upload_directory) reject_overlap(table, "upload_directory", *settings.upload_directory, configuration);
 }

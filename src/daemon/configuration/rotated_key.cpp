@@ -18,13 +18,8 @@ std::string format_replacement_line(const Credentials& configured) {
 
 std::array<std::string, 2> get_copy_paths(const NodeConfiguration& configuration) {
   const std::filesystem::path path = configuration.operations.rotated_key_file;
-  const std::filesystem::path second_path = configuration.state_directory / path.filename();
-  const CredentialFiles& files = configuration.credential_files;
-  for (const std::filesystem::path& configured : {files.private_key, files.certificate, files.ca_certificate}) {
-    if (std::error_code error; std::filesystem::equivalent(second_path, configured, error))
-      return {path, second_path.string() + ".rotated"};
-  }
-  return {path, second_path};
+  return {path,
+          select_rotated_key_path(configuration.state_directory / path.filename(), configuration.credential_files)};
 }
 
 /// Returns the newest intact copy, or else the configured credentials without file contents.
@@ -49,6 +44,13 @@ Result<RotatedKey> load_newest_key(const NodeConfiguration& configuration) {
 }
 
 }  // namespace
+
+std::string select_rotated_key_path(const std::string& path, const CredentialFiles& files) {
+  for (const std::filesystem::path& configured : {files.private_key, files.certificate, files.ca_certificate}) {
+    if (std::error_code error; std::filesystem::equivalent(path, configured, error)) return path + ".rotated";
+  }
+  return path;
+}
 
 Result<std::unique_ptr<Credentials>> load_current_credentials(const NodeConfiguration& configuration) {
   return load_newest_key(configuration).map([](RotatedKey key) { return std::move(key.credentials); });

@@ -5,6 +5,9 @@
 
 namespace crossflow {
 
+/// Returns `path`, with the suffix ".rotated" if it names one of `files`, which a rotation must not overwrite.
+std::string select_rotated_key_path(const std::string& path, const CredentialFiles& files);
+
 /// Returns the rotated credentials if they replace the configured certificate, and otherwise the configured ones. A
 /// certificate that is installed by hand thus overrules every earlier rotation.
 Result<std::unique_ptr<Credentials>> load_current_credentials(const NodeConfiguration& configuration);
