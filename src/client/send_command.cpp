@@ -172,6 +172,13 @@ class SendCommand {
                         product_id, *file_count, names.size());
     }
     common_request_.metadata[kProductIdKey] = product_id;
+    // A count of 1 would complete the product with its replacement alone.
+    if (!file_count && options_.replaced_file_id) {
+      if (common_request_.metadata.contains(kProductFileCountKey)) return {};
+      return make_error(ErrorCode::InvalidArgument,
+                        "this node does not know how many files product {} has; add --metadata {}=COUNT", product_id,
+                        kProductFileCountKey);
+    }
     common_request_.metadata[kProductFileCountKey] = std::to_string(file_count.value_or(files.size()));
     return {};
   }

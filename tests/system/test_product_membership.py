@@ -1,9 +1,11 @@
 """Each submission with a product's metadata counts as exactly one member of that product."""
 
+import re
+
 import pytest
 import test_tenant_delivery
 from fleet_operator import configure_commanded_fleet, start_commanded_fleet
-from local_fleet import TENANT, run_crossflow, wait_until
+from local_fleet import REPOSITORY, TENANT, run_crossflow, wait_until
 from test_mixed_publication import EARLIER_BINARY
 
 site = test_tenant_delivery.site
@@ -162,3 +164,29 @@ def test_resent_copy_of_a_changed_member_completes_no_product(fleet):
     assert "completed" not in deliver_files()
     send_member(source, "red", "third")
     assert "completed" in deliver_files()
+
+
+def test_replacement_in_an_unknown_product_needs_the_file_count(fleet):
+    source = fleet.add_node("source", "satellite")
+    source.start()
+    arguments = "--product", "order", "--replaces", "lost", "--name", "blue", "-"
+    source.send_files(*arguments, input="contents", exit_code=2)
+    [first] = source.send_files("--metadata", "crossflow.product_file_count=2", *arguments, input="contents")
+    [repeated] = source.send_files(*arguments, input="contents")
+    assert first["product_file_count"] == 2 and repeated["file_id"] == first["file_id"]
+
+
+def test_recovery_procedure_keeps_the_name_and_product_of_a_lost_member(fleet):
+    source = fleet.add_node("source", "satellite")
+    source.start()
+    (fleet.directory / "pass").mkdir()
+    for name in "blue", "red":
+        (fleet.directory / "pass" / name).write_text(name)
+    member = source.send_files("--product", "order", fleet.directory / "pass")[0]
+    [step] = re.findall(r"(?s)Send each one that you still have.*?\n\n", (REPOSITORY / "docs/recovery.md").read_text())
+    values = {"FILE_ID": member["file_id"], "NAME": member["name"], "PRODUCT": "order",
+              "FILE": fleet.directory / member["name"]}
+    words = " ".join(re.findall(r"`(?:crossflow send )?(--.*?)`", step)).split()
+    [replacement] = source.send_files(*(values.get(word, word) for word in words))
+    for key in "name", "product", "product_file_count":
+        assert replacement[key] == member[key]
