@@ -205,7 +205,7 @@ Result<NodeIdentity> find_subject(std::span<const CertificateSubject> issued, co
 }
 
 /// An operator's key directory need not hold the issued certificates.
-PortCounts get_port_counts(const FleetOptions& options, const Json& report) {
+PortCounts get_port_counts(HttpClient& client, const FleetOptions& options, const Json& report) {
   std::set<NodeId> revoked_ids;
   for (const Json& revoked : report.at("revoked")) revoked_ids.insert(revoked.at("id").get<NodeId>());
   PortCounts port_counts;
@@ -213,6 +213,13 @@ PortCounts get_port_counts(const FleetOptions& options, const Json& report) {
     for (const auto& [identity, is_operator] : *issued) {
       if (!is_operator && !revoked_ids.contains(identity.id)) port_counts.try_emplace(identity.name);
     }
+  }
+  // A replaced ground node knows a silent satellite only by its stored report. Other roles have no such route, and the
+  // report of a station or ground node can omit ports.
+  const Json telemetry = client.send_get("/v1/fleet/nodes").and_then(parse_json_object).value_or(Json::object());
+  for (const Json& node : telemetry.value("nodes", Json::array())) {
+    if (node.at("role") == "satellite" && !revoked_ids.contains(node.at("id")))
+      port_counts[node.at("name")] = node.at("port_count").get<std::size_t>();
   }
   for (const Json& node : report.value("nodes", Json::array())) {
     if (!revoked_ids.contains(node.at("id"))) port_counts[node.at("name")] = node.at("port_count").get<std::size_t>();
@@ -303,11 +310,12 @@ Result<> publish_plan(const FleetOptions& options, const std::function<Result<Fl
   ASSIGN_OR_RETURN(const Json report, fetch_report(client));
   ASSIGN_OR_RETURN(const FleetPlan plan, read_plan());
   ASSIGN_OR_RETURN(const std::size_t unchecked_count,
-                   is_forced ? 0 : check_plan_nodes(plan, get_port_counts(options, report)));
+                   is_forced ? 0 : check_plan_nodes(plan, get_port_counts(client, options, report)));
   if (unchecked_count > 0) {
-    fmt::print(stderr,
-               "crossflow: warning: {} has not heard from {} of the plan's nodes, so their terminals are not checked\n",
-               format_cell(report.at("node")), unchecked_count);
+    fmt::print(
+        stderr,
+        "crossflow: warning: {} does not know the terminals of {} of the plan's nodes, so they are not checked\n",
+        format_cell(report.at("node")), unchecked_count);
   }
   const std::string summary = fmt::format("{} links of {} nodes", plan.links.size(), plan.node_names.size());
   const Json& newest_plan = report.at("newest_plan");
