@@ -13,6 +13,9 @@
 namespace crossflow {
 namespace {
 
+/// That of exFAT. FAT and JFFS2 store whole seconds.
+constexpr Duration kCoarseTimeResolution = 10ms;
+
 /// Returns false, with `errno` set, on failure.
 bool rename_entry(int directory, const std::string& name, const std::string& new_name) {
   return renameat2(directory, name.c_str(), directory, new_name.c_str(), RENAME_NOREPLACE) == 0;
@@ -69,7 +72,8 @@ GuardedFile::GuardedFile(FileReader& reader, std::function<WriterState()> detect
       lease_result_(acquire_read_lease(reader.get_descriptor())) {
   if (lease_result_ != WriterState::Unknown) return;
   change_time_ = to_duration(reader.read_status().st_ctim);
-  if (detect_writer_ && has_untimed_mappings(reader.get_descriptor()))
+  const bool has_coarse_times = *change_time_ % kCoarseTimeResolution == 0s;
+  if (detect_writer_ && (has_coarse_times || has_untimed_mappings(reader.get_descriptor())))
     writer_events_ = watch_leaving_writers(reader.get_descriptor());
 }
 

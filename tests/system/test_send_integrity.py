@@ -17,6 +17,7 @@ from typing import Any
 
 import pytest
 
+from fat_status import FAT_MODE, make_fat_environment
 from local_fleet import BINARY, PREVIOUS_BINARY, REPOSITORY, TENANT, TIMEOUT_S, LocalFleet, Node, wait_until
 from test_intake import list_spooled_inodes, send_descriptor, write_input
 from test_store_restore import needs_previous_release
@@ -157,6 +158,33 @@ def test_move_without_a_lease_notices_a_mapping_on_tmpfs(source: Node) -> None:
                 assert sender.wait(TIMEOUT_S) == 6 and path.exists()
             finally:
                 sender.kill()
+
+
+@needs_other_users
+@pytest.mark.skipif(not shutil.which("cc"), reason="needs a C compiler")
+def test_move_without_a_lease_notices_a_write_within_one_tick_of_fat(fleet: LocalFleet, source: Node) -> None:
+    path = fleet.directory / "scene"
+    write_input(path, 900_000)
+    path.chmod(FAT_MODE)
+    os.chown(path, PRODUCER_ID, PRODUCER_ID)
+    status, environment = path.stat(), make_fat_environment(fleet.directory)
+    source.stop()
+    source.environment |= environment
+    source.start()
+    source.send_files("-", input="x" * 10_500_000)
+    command = ["setpriv", "--bounding-set", "-lease", *make_send_command(source.socket_path, "--move", "--retry", path)]
+    with subprocess.Popen(command, env=os.environ | environment) as sender:
+        try:
+            wait_until(lambda: source.get_report()["intake"]["refused_files"] or sender.poll() is not None)
+            assert sender.poll() is None
+            with pause_process(sender):
+                with path.open("r+b") as file:
+                    file.write(b"changed")
+                os.utime(path, ns=(status.st_atime_ns, status.st_mtime_ns))  # As if the tick had not ended.
+            source.run_client("cancel", "--discard", list_transfers(source)[0]["file_id"])
+            assert sender.wait(TIMEOUT_S) == 6 and path.exists()
+        finally:
+            sender.kill()
 
 
 def test_replacement_of_a_product_member_gets_its_own_id(fleet: LocalFleet, source: Node) -> None:
