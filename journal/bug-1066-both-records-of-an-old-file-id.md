@@ -13,9 +13,14 @@ and exceed the call timeout after 210 million. A store at the documented million
 like the other two.
 
 **Second reading.** This is a trade-off, and no proof. A durable index in each node's state would find old IDs in one read, but is a new component that
-grows without limit. The test shows a second window: another node's release enters the index only at the next check, about 2 s later. Closing
-it needs a read of every history chain before each commit. Both need two deletions inside `.crossflow/`, so neither was built.
+grows without limit. The test shows a second window: another node's release enters the index only at the next check, about 2 s later. Both need
+two deletions inside `.crossflow/`.
+
+**Failed attempt at the second window.** Before each commit, the node searched every chain's entries that its index lacked. The test then passed, but the
+window only narrowed: a release precedes its history entry, so after a crash between the two the ID was still released again. Only the two deleted
+records knew it. Over 50 rounds of single files without a check, the file system operations of a release rose from 98 to 133 with two nodes, and to 199
+with four. On S3 each batch would wait for those reads. The change was dropped.
 
 **Cost.** None.
 
-**Test.** `NeverRepeatsReleaseThatLacksItsMarkAndItsIndexEntry` is expected to fail.
+**Test.** `NeverRepeatsReleaseThatLacksItsMarkAndItsIndexEntry` and `NeverRepeatsReleaseThatLacksItsMarkAndItsHistoryEntry` are expected to fail.

@@ -245,6 +245,22 @@ TEST_F(GuardedStoreTest, NeverRepeatsReleaseThatLacksItsMarkAndItsIndexEntry) {
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(running_node.release_file("scene")), "scene");
 }
 
+// Expected to fail: the release precedes its history entry, so only the deleted records remember it.
+TEST_F(GuardedStoreTest, NeverRepeatsReleaseThatLacksItsMarkAndItsHistoryEntry) {
+  ASSERT_TRUE(node_.release_file("first"));
+  node_.file_system->set_operation_hook([&](std::string_view /*operation*/, const std::string& path) -> Result<> {
+    if (path.find("/history/") != std::string::npos && has_path(disk_, "store/tenant/scene"))
+      node_.file_system->kill_process();
+    return {};
+  });
+  ASSERT_FALSE(node_.release_file("scene"));
+  ASSERT_TRUE(has_path(disk_, "store/tenant/scene"));
+  for (const char* path :
+       {"store/tenant/scene", "store/.crossflow/ledger/tenant/scene.json", "store/.crossflow/marks/tenant/scene"})
+    remove_path(path);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(TestNode(disk_, known_, 2, 2).release_file("scene")), "scene");
+}
+
 // Expected to fail: nothing remembers the release.
 TEST_F(GuardedStoreTest, NeverRepeatsReleaseAfterARestoreOfTheStoreAndAllNodes) {
   ASSERT_TRUE(node_.release_file("first"));

@@ -1,5 +1,6 @@
 // A client may delete its copy after any successful submission, so a repeated file ID must not succeed from history.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "tests/transfer/transfer_network.hpp"
 
@@ -43,6 +44,20 @@ TEST(RepeatedIdTest, FileThatARestoredStoreLacksIsReleasedAgain) {
     network.restart_all_grounds();
     EXPECT_TRUE(network.deliver_file(network.submit_file(file)));
   }
+}
+
+// Expected to fail: the ground node repeats the receipt from its cache until a check of the store finds the restore.
+TEST(RepeatedIdTest, RepeatedReceiptConcernsNoFileThatARestoreHasRemoved) {
+  TransferNetwork network({.ground_count = 1});
+  network.reply_filter = [](Bytes&) { return false; };
+  const TestFile file = network.submit_file({.size = 1000});
+  network.run_for(1s);
+  ASSERT_TRUE(network.is_visible(file));
+  network.remove_release(file);
+  ASSERT_TRUE(remove_tree(*network.store_disk.mount_observer(), "store/.crossflow/ledger/alpha/file.json"));
+  network.reply_filter = nullptr;
+  const bool is_acknowledged = network.run_until_final(file) == TransferState::Acknowledged;
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(!is_acknowledged || network.is_visible(file)), "is_acknowledged");
 }
 
 TEST(RepeatedIdTest, SubmissionAtAnyMomentOfATransferIsNeverStranded) {
