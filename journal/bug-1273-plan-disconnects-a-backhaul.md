@@ -6,9 +6,9 @@
 
 **Fix.** It ignores a receive-only contact on a port whose latest peer was a ground node.
 
-A restarted station knows no port's role. If it has met no ground node 5 s after it has loaded the plan, it ignores such contacts on all ports without a session, until it meets one.
-With several ground nodes, the corrected plan arrives through the first. Stored roles were rejected, because a new configuration can renumber the ports.
+**Open.** A restarted station knows no port's role. One fix was built, tested and undone: a station that had met no ground node after 5 s ignored such contacts on all ports.
+It then [dropped a correctly planned pass](bug-1571-restarted-station-drops-a-planned-pass.md), which is worse. Stored roles were rejected, because a new configuration can renumber the ports.
 
-**Cost.** In that state, an antenna that only the plan calls receive-only sends discovery packets, as it does between contacts, and takes no open-loop data, which the station could not deliver. A port with `rate_mbps = 0` stays silent.
+**Cost.** None.
 
-**Test.** `test_receive_only_row_does_not_disconnect_a_backhaul`.
+**Test.** `test_receive_only_row_does_not_disconnect_a_backhaul`, whose case with a restarted station is expected to fail.

@@ -3,7 +3,8 @@
 import os
 import time
 
-from local_fleet import link_nodes, wait_until
+from fleet_operator import Operator
+from local_fleet import link_nodes, run_crossflow, wait_until
 
 
 def test_files_arrive_open_loop_and_a_later_uplink_carries_receipts_and_feedback(fleet):
@@ -35,3 +36,32 @@ def test_files_arrive_open_loop_and_a_later_uplink_carries_receipts_and_feedback
     packet_count = rented.get_report()["ports"][0]["received_data_packets"]
     source.send_files("--wait", "--file-id", "second", path)
     assert rented.get_report()["ports"][0]["received_data_packets"] > packet_count
+
+
+def test_station_that_restarts_without_its_ground_node_keeps_a_planned_pass(fleet):
+    """Only the published plan makes the station's port receive-only."""
+    source, ground = fleet.add_node("source", "satellite"), fleet.add_node("ground", "ground")
+    rented = fleet.add_node("rented", "station")
+    link_nodes(source, rented, 20)
+    link_nodes(rented, ground, 100)
+    source.settings["ports"][0]["receive_rate_mbps"] = 0
+    source.settings["keys"]["station_certificates"] = ["keys/rented.crt"]
+    source.settings["contacts"] = [{"port": 0, "peer_name": "rented", "start": 0, "end": 4e9}]
+    for node in ground, rented:
+        node.start()
+    plan_path = fleet.directory / "links.csv"
+    plan_path.write_text("start_s,end_s,node_a,terminal_a,node_b,terminal_b,rate_mbps,reverse_rate_mbps\n"
+                         "0,3600,source,0,rented,0,20,0\n")
+    wait_until(lambda: ground.send_request("GET", "/v1/fleet").json["neighbor_count"] == 1, 30)
+    run_crossflow("plan", "publish", plan_path, "--epoch", "now", env=Operator(fleet).environment)
+    wait_until(lambda: rented.send_request("GET", "/v1/fleet").json["contact_count"] == 1, 30)
+    for node in ground, rented:
+        node.stop()
+    rented.start()
+    time.sleep(6)  # The contact must stay in effect while no ground node appears.
+    source.start()
+    wait_until(lambda: rented.get_report()["ports"][0]["is_open_loop"], 20)
+    transfer = source.send_files("-", input="x" * 25_000)[-1]
+    wait_until(lambda: rented.get_report()["ports"][0]["received_data_packets"] > 0, 20)
+    ground.start()
+    wait_until(fleet.get_release_path(transfer).exists, 30)

@@ -18,8 +18,6 @@ constexpr Duration kStandbyDelayAfterMessage = 1s;
 constexpr Duration kReturnPathTimeout = 4s;
 /// A receive-only station whose tunnel has delivered nothing for this long counts as down while an uplink is reachable.
 constexpr Duration kTunnelReplyTimeout = 10s;
-/// A station that has met no ground node this long after it has received or loaded a plan tries all of its ports.
-constexpr Duration kBackhaulTimeout = 5s;
 
 /// A ground node relays nothing, so its credit bounds only the data that arrives after its store has become slow. It
 /// is this many relay buffers, or up to one for each station while their data in flight needs that.
@@ -334,19 +332,12 @@ void PortSet::apply_contact_plan(TimePoint now) {
   plan_update_time_.reset();
   const auto session_count =
       std::ranges::count_if(ports_, [](const Port& port) { return port.link.get_status().peer.has_value(); });
-  bool lacks_backhaul = role_ == Role::Station && schedule_time_ != TimePoint::min() &&
-                        std::ranges::none_of(ports_, &Port::has_had_ground_peer);
-  if (lacks_backhaul && now < schedule_time_ + kBackhaulTimeout) {
-    plan_update_time_ = schedule_time_ + kBackhaulTimeout;
-    lacks_backhaul = false;
-  }
   for (PortIndex port = 0; port < size(); ++port) {
     LinkPlan plan{ports_[port].settings.send_rate, ports_[port].settings.receive_rate};
     const std::optional<NodeIdentity>& peer = get_status(port).peer;
     const PlannedContact* contact = schedule_.find_contact(port, wall_clock_.to_wall_time(now));
     // Only the backhaul can bring the correction of a plan that takes it for a receive-only antenna.
-    const bool may_be_backhaul = ports_[port].has_had_ground_peer || (lacks_backhaul && !peer);
-    if (contact != nullptr && may_be_backhaul && contact->send_rate < kMinLinkRate) contact = nullptr;
+    if (contact != nullptr && ports_[port].has_had_ground_peer && contact->send_rate < kMinLinkRate) contact = nullptr;
     if (contact != nullptr) {
       const TimePoint start = wall_clock_.to_time_point(contact->start);
       const TimePoint end = wall_clock_.to_time_point(contact->end);
