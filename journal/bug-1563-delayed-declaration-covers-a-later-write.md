@@ -7,6 +7,6 @@
 **Fix.** The ground first asks for a reading of the satellite's monotonic clock. Each copy then carries that reading plus the time since its arrival, which cannot be later than the copy's departure.
 The satellite counts the age from there, so any delay dates the signature earlier, never later. The reading travels in a route message, which older ground nodes ignore. A reading in every report would have cost all fleets bandwidth.
 
-**Cost.** One more round trip, and at least 0.4 s, for `send-watched`. It omits a file that is older than the signature by less than the links' delay; repeat the command. One test therefore waits 1 s before it signs. A copy from an older ground node behaves as before.
+**Cost.** One more round trip, and at least 0.4 s, for `send-watched`. It omits a file that is older than the signature by less than the links' delay; repeat the command. One test therefore repeats a command that has refused all files. A copy from an older ground node behaves as before.
 
 **Test.** `DelayOfACopyDoesNotPostponeTheIssueTimeOfADeclaration`.

@@ -23,6 +23,8 @@ constexpr std::size_t kMaxGuardWaitCount = 1024;
 /// If a copy's departure is less certain than this, the satellite waits for another, but only a few times in a row.
 constexpr Duration kMaxSendTimeError = 1s;
 constexpr unsigned kMaxDelayedCopyCount = 4;
+/// Each ground node sends its own copy with the same reading, so delayed copies within this time count once.
+constexpr Duration kMinDelayedCopyInterval = 500ms;
 
 /// A release without sequence numbers did not record which entries are uploads.
 bool may_be_unrecorded_upload(const commands::Journal::Entry& entry) {
@@ -102,6 +104,9 @@ bool CommandRunner::needs_clock_reading(TimePoint min_send_time, TimePoint creat
   if (min_send_time == TimePoint()) return true;
   // The delay of the reading or of the copy would date the signature too early.
   const bool is_delayed = creation_time - min_send_time > kMaxSendTimeError;
+  if (is_delayed && delayed_copy_count_ > 0 && creation_time - delayed_copy_time_ < kMinDelayedCopyInterval)
+    return true;
+  delayed_copy_time_ = creation_time;
   delayed_copy_count_ = is_delayed && delayed_copy_count_ < kMaxDelayedCopyCount ? delayed_copy_count_ + 1 : 0;
   return delayed_copy_count_ > 0;
 }

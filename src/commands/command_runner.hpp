@@ -84,6 +84,7 @@ class CommandRunner final : public OperationsEndpoint {
   };
   std::map<std::uint64_t, GuardWait> guard_waits_;  // By command ID.
   unsigned delayed_copy_count_ = 0;
+  TimePoint delayed_copy_time_;  // The creation time of the latest copy in that count.
   OptionalTime probe_time_ = TimePoint::min();
   unsigned probe_count_ = 0;  // Since an attempt was last interrupted.
   // These three wait until the journal is durable.

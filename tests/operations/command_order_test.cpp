@@ -178,6 +178,31 @@ TEST_F(OperationsTest, DelayedClockReadingBackdatesADeclarationOnlyIfEveryReadin
   }
 }
 
+TEST_F(OperationsTest, SimultaneousCopiesWithOneDelayedClockReadingDoNotBackdateADeclaration) {
+  // It keeps the copies from the satellite, so that the test can deliver one for each of eight ground nodes.
+  struct CapturingEndpoint final : OperationsEndpoint {
+    void handle_message(const OperationsMessage& /*message*/, TimePoint /*now*/) override {}
+    void handle_transit(OperationsMessage& message, TimePoint /*now*/) override {
+      if (message.topic != OperationsTopic::Command || copy) return;
+      copy = message;
+      message.topic = OperationsTopic::Search;
+    }
+    std::optional<OperationsMessage> copy;
+  } endpoint;
+  processes[0]->router.add_endpoint(endpoint);
+  commands::Command command = make_command(0);
+  command.mutable_recover_spool()->set_step("send-watched");
+  const TimePoint issue_time = mesh.now;
+  ASSERT_TRUE(submit_ordered_command(command));
+  ASSERT_TRUE(run_until([&] { return endpoint.copy.has_value(); }, 10s));
+  OperationsMessage copy = endpoint.copy.value_or(OperationsMessage());
+  copy.payload += encode_min_send_time(mesh.now - 2s);
+  for (int index = 0; index < 8; ++index) processes[0]->runner->handle_message(copy, mesh.now);
+  mesh.nodes[0].has_input = true;
+  ASSERT_TRUE(run_until([&] { return !attempts.empty(); }, 20s));
+  EXPECT_NEAR(to_seconds(WallTime() - attempts.back().issue_time), to_seconds(mesh.now - issue_time), 0.2);
+}
+
 TEST_F(OperationsTest, RestoreThatLacksOnlyResultsAndLogRequestsBlocksNoCommand) {
   set_downlink(0);
   const std::uint64_t id = submit_ordered_command(make_command(0)).value();

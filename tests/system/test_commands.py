@@ -6,7 +6,6 @@ import os
 import random
 import shutil
 import signal
-import time
 from typing import Any
 
 import pytest
@@ -357,20 +356,30 @@ def test_watched_file_without_its_declaration_is_sent_without_a_shell(
 def test_declaration_of_a_directory_omits_files_that_change_before_the_contact(
     fleet: LocalFleet, operator: Operator
 ) -> None:
-    source, relay, directory = fleet.nodes["source"], fleet.nodes["relay-0"], fleet.directory / "outgoing"
-    for node in source, relay:
-        node.stop()
-    directory.mkdir()
-    for name in "finished", "rewritten":
-        (directory / name).write_text(name)
-    time.sleep(1)  # Exceeds the delay from the satellite to the ground, by which the signature is dated earlier.
-    command_id = operator.run_json("send-watched", "source", directory, "--no-wait")["id"]
-    source.settings["watch"] = [{"directory": directory, "tenant": TENANT, "move": True}]
-    source.start()
-    for name in "new", "rewritten":
-        (directory / name).write_text("first half")
-    wait_for_entries(source, "waiting", ["finished", "new", "rewritten"])
-    relay.start()
+    """The file `finished` directly precedes the signature, which the satellite dates early by the links' delay.
+
+    A stalled process can therefore make one command refuse all files. Only that outcome gets another attempt.
+    """
+    source, relay = fleet.nodes["source"], fleet.nodes["relay-0"]
+    for attempt_index in range(5):
+        for node in source, relay:
+            node.stop()
+        directory = fleet.directory / f"outgoing-{attempt_index}"
+        directory.mkdir()
+        for name in "finished", "rewritten":
+            (directory / name).write_text(name)
+        command_id = operator.run_json("send-watched", "source", directory, "--no-wait")["id"]
+        source.settings["watch"] = [{"directory": directory, "tenant": TENANT, "move": True}]
+        source.start()
+        for name in "new", "rewritten":
+            (directory / name).write_text("first half")
+        wait_for_entries(source, "waiting", ["finished", "new", "rewritten"])
+        relay.start()
+        wait_until(lambda: operator.get_command(command_id)["state"] in ("succeeded", "failed"), 60)
+        if operator.get_command(command_id)["state"] == "succeeded":
+            break
+        operator.run_command("result", command_id, exit_code=6)
+        wait_for_entries(source, "waiting", ["finished", "new", "rewritten"])
 
     output = operator.run_command("result", command_id).stdout
     assert "treats 1 files" in output and "omits 2" in output
