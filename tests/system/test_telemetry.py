@@ -117,6 +117,7 @@ def test_procedure_for_a_new_ca_leaves_no_report_with_an_old_id(fleet: LocalFlee
     record_path = fleet.store_directory / ".crossflow/commands/telemetry.1/ground"
     for path in fleet.directory / "ground/telemetry.1", record_path:
         wait_until(lambda: path.exists() and b"source" in path.read_bytes(), 30)
+    operator.run_command("logs", "source")  # The command log now has the satellite's ID.
     for node in fleet.nodes.values():
         node.stop()
     shutil.rmtree(fleet.directory / "keys")
@@ -130,6 +131,8 @@ def test_procedure_for_a_new_ca_leaves_no_report_with_an_old_id(fleet: LocalFlee
         (fleet.directory / "ground/telemetry.1").unlink()
     if "`.crossflow/commands/telemetry.1`" in procedure:
         shutil.rmtree(record_path.parent)
+    if "`.crossflow/commands/log.1`" in procedure:
+        shutil.rmtree(fleet.store_directory / ".crossflow/commands/log.1")
     start_time = time.time()
     for name in "station", "ground":
         fleet.nodes[name].start()
@@ -142,6 +145,9 @@ def test_procedure_for_a_new_ca_leaves_no_report_with_an_old_id(fleet: LocalFlee
 
     wait_until(has_new_record, 30)
     assert "source" not in operator.run_command("status").stdout.split()
+    upload = subprocess.run([BINARY, "fleet", "upload", record_path, "--all", "--no-wait"], env=operator.environment,
+                            capture_output=True, text=True)
+    assert "has not heard from any satellite" in upload.stderr, upload
 
 
 def test_replaced_ground_node_counts_the_transfers_that_it_cannot_list(fleet: LocalFleet) -> None:
