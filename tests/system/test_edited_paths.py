@@ -34,6 +34,20 @@ def test_rotation_is_refused_until_a_new_key_path_applies(fleet: LocalFleet, tab
     operator.run_command("logs", "source")
 
 
+def test_rotated_key_outlasts_a_new_name_of_its_file(fleet: LocalFleet) -> None:
+    """At the last start, the file `first` has a key that the second rotation has revoked."""
+    configure_commanded_fleet(fleet)
+    source = fleet.nodes["source"]
+    source.settings["operations"]["rotated_key_file"] = "first"
+    operator = start_commanded_fleet(fleet)
+    for name in "second", "first":
+        operator.run_command("rotate-key", "source")
+        source.stop()
+        source.settings["operations"]["rotated_key_file"] = name
+        source.start()
+        operator.run_command("logs", "source", "--timeout", "20")
+
+
 def test_rotation_keeps_a_configured_key_in_the_state_directory(fleet: LocalFleet) -> None:
     configure_commanded_fleet(fleet)
     source = fleet.nodes["source"]
@@ -52,7 +66,8 @@ def test_rotation_keeps_a_configured_key_in_the_state_directory(fleet: LocalFlee
     operator.run_command("logs", "source")
 
 
-def test_adopted_state_directory_gets_the_running_settings(fleet: LocalFleet) -> None:
+@pytest.mark.parametrize("older_text", [None, "spool_bytes = 4000000000\n"], ids=["empty", "backup"])
+def test_adopted_state_directory_gets_the_running_settings(fleet: LocalFleet, older_text: str | None) -> None:
     configure_commanded_fleet(fleet)
     source, state_directory = fleet.nodes["source"], fleet.directory / "state"
     source.socket_path.parent.mkdir()
@@ -63,10 +78,12 @@ def test_adopted_state_directory_gets_the_running_settings(fleet: LocalFleet) ->
     state_directory.rename(fleet.directory / "lost")
     state_directory.mkdir()
     wait_until(lambda: operator.get_node("source")["journal_id"] in (None, "", "0" * 16), 30)
-    assert not (state_directory / "settings.toml").exists()
+    settings_path = state_directory / "settings.toml"
+    assert not settings_path.exists()
+    if older_text:
+        settings_path.write_text(older_text)
     operator.run_command("adopt-spool", "source")
-    wait_until((state_directory / "settings.toml").exists, 20)
-    assert "5000000000" in (state_directory / "settings.toml").read_text()
+    wait_until(lambda: settings_path.exists() and "5000000000" in settings_path.read_text(), 20)
 
 
 @pytest.mark.parametrize("path", ["./keys/source.key", "keys/source.crt"])

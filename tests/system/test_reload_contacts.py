@@ -66,3 +66,13 @@ def test_reload_with_swapped_ports_keeps_their_contacts(fleet: LocalFleet) -> No
     deadline = time.monotonic() + 30
     wait_until(lambda: time.monotonic() > deadline or source.get_report()["ports"][0]["is_open_loop"])
     assert [port["is_open_loop"] for port in source.get_report()["ports"]] == [False, True]
+
+
+@pytest.mark.parametrize("changes_peer", [True, False])
+def test_reload_names_the_contacts_that_await_the_restart(fleet: LocalFleet, changes_peer: bool) -> None:
+    source = fleet.add_chain()
+    source.start()
+    source.settings["contacts"] = [{"port": 0, "peer_name": "station", "start": 0, "end": 4e9, "receive_rate_mbps": 0}]
+    source.settings["ports"][0] |= {"peer": f"127.0.1.1:{find_free_port()}"} if changes_peer else {"rate_mbps": 7}
+    expected_keys = "ports, contacts" if changes_peer else "ports"
+    assert f"restart the node to apply {expected_keys};" in source.reload().text

@@ -8,6 +8,9 @@
 namespace crossflow {
 namespace {
 
+/// Exceeds the size of a private key with its certificate.
+constexpr std::uintmax_t kMaxCopySize = 16384;
+
 std::string get_pending_path(const NodeConfiguration& configuration) {
   return configuration.operations.rotated_key_file + ".pending";
 }
@@ -22,22 +25,40 @@ std::array<std::string, 2> get_copy_paths(const NodeConfiguration& configuration
           select_rotated_key_path(configuration.state_directory / path.filename(), configuration.credential_files)};
 }
 
+/// Returns the files that can be a second copy. One that was written for another rotated_key_file has that file's name.
+std::vector<std::string> list_possible_copies(const std::filesystem::path& state_directory) {
+  std::vector<std::string> paths;
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry(state_directory, error); !error && entry != end(entry);
+       entry.increment(error)) {
+    if (std::error_code entry_error; !entry->is_symlink(entry_error) && entry->is_regular_file(entry_error) &&
+                                     entry->file_size(entry_error) <= kMaxCopySize)
+      paths.push_back(entry->path());
+  }
+  return paths;
+}
+
 /// Returns the newest intact copy, or else the configured credentials without file contents.
 Result<RotatedKey> load_newest_key(const NodeConfiguration& configuration) {
   RotatedKey newest;
   ASSIGN_OR_RETURN(newest.credentials, load_credentials(configuration.credential_files));
   const std::string replacement_line = format_replacement_line(*newest.credentials);
+  const auto load_copy = [&](const std::string& path) -> Result<> {
+    ASSIGN_OR_RETURN(const std::string text, read_private_key_file(path));
+    if (text.find(replacement_line) == std::string::npos) return {};
+    ASSIGN_OR_RETURN(auto rotated, load_credentials({configuration.credential_files.ca_certificate, path, path}));
+    if (newest.file_contents.empty() || rotated->get_identity().id > newest.credentials->get_identity().id)
+      newest = {std::move(rotated), text};
+    return {};
+  };
   Result<> failure;
   for (const std::string& path : get_copy_paths(configuration)) {
     if (!get_posix_file_system().has_path(path).value_or(false)) continue;
-    const Result<> loaded = read_private_key_file(path).and_then([&](const std::string& text) -> Result<> {
-      if (text.find(replacement_line) == std::string::npos) return {};
-      ASSIGN_OR_RETURN(auto rotated, load_credentials({configuration.credential_files.ca_certificate, path, path}));
-      if (newest.file_contents.empty() || rotated->get_identity().id > newest.credentials->get_identity().id)
-        newest = {std::move(rotated), text};
-      return {};
-    });
-    if (!loaded) failure = loaded;
+    if (const Result<> loaded = load_copy(path); !loaded) failure = loaded;
+  }
+  if (newest.credentials->get_identity().role == Role::Satellite) {
+    // Most of these files are not keys, so an error is expected.
+    for (const std::string& path : list_possible_copies(configuration.state_directory)) std::ignore = load_copy(path);
   }
   if (newest.file_contents.empty()) RETURN_IF_ERROR(failure);
   return newest;

@@ -10,6 +10,8 @@ namespace crossflow {
 
 /// Returns the contacts of `source` with the port indexes of `target`. A port that `source` lacks keeps its contacts.
 std::vector<PlannedContact> transfer_contacts(const NodeConfiguration& source, const NodeConfiguration& target);
+/// Returns false if transfer_contacts() may differ from the contacts of `source`, which has as many ports as `target`.
+bool can_transfer_all_contacts(const NodeConfiguration& source, const NodeConfiguration& target);
 
 /// A change is only in memory until a message has gone from the restarted node to the ground and back. A timeout, a
 /// crash or a power loss therefore restores a state that is known to be reachable. Thread-safe.
@@ -57,6 +59,7 @@ class ChangeSupervisor {
   Result<> apply_stored_overrides();
   /// Gives an adopted state directory the confirmed overrides that the node is running with.
   Result<> store_missing_overrides(const std::string& state_directory) const;
+  Result<> store_overrides() const;
 
   NodeConfiguration& configuration_;
   std::unique_ptr<Credentials>& credentials_;
@@ -64,6 +67,7 @@ class ChangeSupervisor {
   mutable std::mutex mutex_;  // Guards the members below.
   std::string overrides_path_;
   SettingOverrides overrides_;
+  bool has_confirmed_overrides_ = false;  // This process has loaded or stored overrides.
   Result<> status_;
   std::optional<PendingChange> change_;
   std::string change_error_;  // Of the latest change.

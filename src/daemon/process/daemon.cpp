@@ -263,7 +263,8 @@ class Daemon {
       components_.network_driver.apply_settings();
       return Result<>();
     }));
-    const std::vector<std::string> keys = list_restart_keys(configuration_, changed);
+    std::vector<std::string> keys = list_restart_keys(configuration_, changed);
+    if (!can_transfer_all_contacts(changed, configuration_)) keys.emplace_back("contacts");
     if (keys.empty()) return {};
     return make_error(ErrorCode::Conflict, "{}: restart the node to apply {}; all other keys are in effect",
                       changed.path.string(), fmt::join(keys, ", "));
