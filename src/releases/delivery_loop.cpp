@@ -121,6 +121,7 @@ Result<bool> DeliveryLoop::advance_deliveries(TimePoint now) {
   RETURN_IF_ERROR(advance_retries(*feed, now));
   auto releases = feed->read_releases();
   failed_stores_ = feed->get_failed_stores();
+  has_read_stores_ = true;
   if (failed_stores_.empty()) RETURN_IF_ERROR(releases);
   const bool has_read = (releases && !releases->empty()) || feed->has_passed_gap();
   RETURN_IF_ERROR(deliver_page(*feed, releases ? std::move(*releases) : std::vector<LedgerRecord>()));
@@ -172,7 +173,10 @@ std::vector<std::string> DeliveryLoop::select_reachable_files(ReleaseFeed& feed,
   std::vector<std::string> reachable_ids;
   for (const std::string& file_id : file_ids) {
     const std::size_t store_index = context_.store.get_store_index({context_.tenant, file_id});
-    if (!store_results.contains(store_index)) store_results[store_index] = feed.open_store(store_index);
+    // A new probe of a slow store always times out, and the next read of the log takes its late result.
+    const bool was_readable = has_read_stores_ && !failed_stores_.contains(store_index);
+    if (!was_readable && !store_results.contains(store_index))
+      store_results[store_index] = feed.open_store(store_index);
     const Result<>& result = store_results[store_index];
     result ? reachable_ids.push_back(file_id) : settings_.report_failure(file_id, result.error());
   }

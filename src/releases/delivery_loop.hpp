@@ -54,7 +54,7 @@ class DeliveryLoop {
   /// Delivers the releases that `feed` has just returned, and queues those of the gaps that it has passed.
   Result<> deliver_page(const ReleaseFeed& feed, std::vector<LedgerRecord> releases);
   Result<> advance_retries(ReleaseFeed& feed, TimePoint now);
-  /// Reports and omits the files of each store that `feed` cannot open, whose requests could wait for their timeouts.
+  /// Reports and omits the files of each failed or unread store that `feed` cannot open, whose requests could hang.
   std::vector<std::string> select_reachable_files(ReleaseFeed& feed, std::span<const std::string> file_ids);
   Result<> retry_files(std::span<const std::string> file_ids, BatchSource source);
   /// On success, each release is delivered or is in the retry queue, or the cursor's feed is closed.
@@ -92,6 +92,7 @@ class DeliveryLoop {
   TimePoint log_end_check_time_ = TimePoint::min();
   LogHeads checked_heads_;               // As in ReleaseFeed::list_unlogged_last_files(). Empty before the first check.
   std::set<std::size_t> failed_stores_;  // In this step.
+  bool has_read_stores_ = false;         // Whether `failed_stores_` is the result of a read.
   Backoff retry_backoff_{1s, kMaxRetryDelay};
 };
 

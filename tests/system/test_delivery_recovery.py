@@ -7,6 +7,7 @@ import shutil
 import signal
 import subprocess
 import threading
+import time
 from datetime import datetime, timezone
 
 import pytest
@@ -552,6 +553,41 @@ def test_hung_removal_in_the_second_store_delays_no_file_of_the_first(fleet, mon
 
 def test_retry_in_an_unresponsive_store_delays_no_file_of_another(fleet, request, monkeypatch):
     follow_unresponsive_store(fleet, request, monkeypatch, is_unresponsive_at_start=True, has_retry=True)
+
+
+def test_retry_follows_a_successful_read_of_a_store_whose_next_probe_times_out(fleet, request, monkeypatch):
+    monkeypatch.setattr(fleet, "start_nodes", lambda: None)
+    site, proxy = map(request.getfixturevalue, ["site", "proxy"])
+    stores = [str(site.directory / "store"), f"s3://{BUCKET}/store"]
+    site.ground.settings["store"] = {"locations": stores}
+    type(fleet).start_nodes(fleet)
+    site.send_file("1")
+    site.ground.stop()
+    assert not (site.directory / "store" / TENANT / "1").exists()
+    command = [*DELIVER_COMMAND[:3], "--store", stores[0], "--store", stores[1], *DELIVER_COMMAND[5:-1], "output"]
+    assert subprocess.run(command, cwd=site.directory).returncode == 1  # The destination is absent.
+    output_directory, is_finished = site.directory / "output", threading.Event()
+    is_probe_connection = {}
+
+    def delay_request(request):
+        if output_directory.exists():
+            if is_probe_connection.get(request.client_address):
+                is_finished.wait()
+            return
+        is_probe = "format" in request.path
+        is_probe_connection[request.client_address] = is_probe_connection.get(request.client_address, True) and is_probe
+        if "log-chains" in request.path:
+            time.sleep(2)  # The second retry becomes due during this read.
+            output_directory.mkdir(exist_ok=True)
+
+    proxy.select_error = delay_request
+    with subprocess.Popen([*command, "--follow"], cwd=site.directory, stderr=subprocess.PIPE, text=True) as process:
+        try:
+            wait_until((output_directory / "1").exists)
+        finally:
+            process.kill()
+            is_finished.set()
+        assert not re.search("cannot deliver .* does not answer", process.stderr.read())
 
 
 def test_adopted_store_delivers_the_files_that_its_retry_queue_lacks(site):
