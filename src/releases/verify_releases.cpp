@@ -1,8 +1,10 @@
 #include <fcntl.h>
 #include <sys/file.h>
 
+#include <algorithm>
 #include <atomic>
 #include <cctype>
+#include <filesystem>
 #include <mutex>
 #include <nlohmann/json.hpp>
 #include <tuple>
@@ -39,28 +41,39 @@ Result<> rename_into_tree(const std::string& temporary_path, const std::string& 
   return make_error(ErrorCode::AlreadyExists, "{} holds another file; fetch this one without --tree", path);
 }
 
-/// Returns whether the directory `parent`/`name` also has the name with the opposite case.
-Result<bool> has_case_alias(const std::string& parent, const std::string& name) {
-  std::string alias = name;
-  for (char& character : alias) {
+std::string invert_case(std::string name) {
+  for (char& character : name) {
     const auto byte = static_cast<unsigned char>(character);
     character = static_cast<char>(std::islower(byte) != 0 ? std::toupper(byte) : std::tolower(byte));
   }
-  return alias == name ? false : get_posix_file_system().has_path(parent + "/" + alias);
+  return name;
+}
+
+/// Returns whether `name` and `alias` are two directories of `parent`. Inode numbers alone do not show that, because
+/// FUSE can assign one to each spelling of a name.
+Result<bool> are_distinct_directories(const std::string& parent, const std::string& name, const std::string& alias) {
+  ASSIGN_OR_RETURN(const auto names, get_posix_file_system().list_directory(parent));
+  std::error_code error;
+  return std::ranges::count(names, name) > 0 && std::ranges::count(names, alias) > 0 &&
+         !std::filesystem::equivalent(parent + "/" + name, parent + "/" + alias, error) && !error;
 }
 
 /// Replaces an earlier copy, unless `path` may be that of a file ID that differs only in case.
 Result<> commit_copy(AtomicFileWriter copy, const std::string& path, const LedgerRecord& record,
                      const std::string& output_directory) {
   const FileKey& key = record.key.file;
-  ASSIGN_OR_RETURN(const bool has_alias, has_case_alias(output_directory + "/" + key.tenant, key.file_id));
+  const std::string parent = output_directory + "/" + key.tenant;
+  const std::string alias = invert_case(key.file_id);
+  ASSIGN_OR_RETURN(const bool has_alias,
+                   alias == key.file_id ? false : get_posix_file_system().has_path(parent + "/" + alias));
   if (!has_alias) return std::move(copy).commit_file(path);
   static std::mutex mutex;  // Such a volume may lack an exclusive rename.
   const std::lock_guard lock(mutex);
   const FileDescriptor directory(::open(get_parent_path(path).c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
   TEMP_FAILURE_RETRY(::flock(directory.get(), LOCK_EX));  // Excludes other commands, where the volume has locks.
   const auto existing_file = get_posix_file_system().open_file(path, OpenMode::Read);
-  if (existing_file && !verify_content(**existing_file, *record.release)) {
+  if (existing_file && !verify_content(**existing_file, *record.release) &&
+      !are_distinct_directories(parent, key.file_id, alias).value_or(false)) {
     return make_error(ErrorCode::AlreadyExists,
                       "{} holds another file, perhaps of an ID that differs only in case; use another --output", path);
   }

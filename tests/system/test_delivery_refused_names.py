@@ -65,6 +65,18 @@ def test_fetch_replaces_no_file_whose_id_differs_only_in_case(site):
     assert (directory / "scene").read_text() == "band-a"
 
 
+def test_fetch_repairs_a_copy_beside_an_id_of_another_case_on_a_case_sensitive_volume(site):
+    for file_id in "b1", "B1":
+        site.send_file(file_id, "scene")
+    arguments = "releases", "fetch", "--ca", "keys/ca.crt", "--output", "inbox"
+    site.run_command(*arguments)
+    paths = [site.inbox / TENANT / file_id / "scene" for file_id in ("b1", "B1")]
+    for path in paths:
+        path.write_text("damaged")
+    site.run_command(*arguments)
+    assert [path.read_text() for path in paths] == ["b1", "B1"]
+
+
 def test_fetch_waits_for_another_that_writes_an_id_of_another_case(site):
     site.send_file("a", "scene")
     directory = site.inbox / TENANT / "a"
