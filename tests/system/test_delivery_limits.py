@@ -9,7 +9,7 @@ import pytest
 import test_tenant_delivery
 from local_fleet import BINARY, TENANT, wait_until
 from minio_server import BUCKET
-from test_delivery_safety import trace_delivery
+from test_delivery_safety import list_stored_ids, trace_delivery
 from test_tenant_delivery import TenantFixture, read_tree
 
 site, proxy = test_tenant_delivery.site, test_tenant_delivery.proxy
@@ -31,7 +31,7 @@ def test_cursor_passes_no_file_while_its_unresolved_marker_is_unavailable(fleet,
     with output_path.open("w") as output, error_path.open("w") as errors:
         with subprocess.Popen(command, stdout=output, stderr=errors) as process:
             try:
-                wait_until(lambda: output_path.read_text() or "; retrying" in error_path.read_text() or process.poll())
+                wait_until(lambda: output_path.read_text() or "InternalError" in error_path.read_text())
                 assert output_path.read_text() == ""
                 proxy.select_error = lambda request: None
                 if not options:
@@ -69,4 +69,6 @@ def test_volume_without_hard_links_and_exclusive_renames_gets_its_files(site):
     trace = trace_delivery(site, "--inject=renameat2:error=EINVAL", "--inject=link:error=EPERM:when=1")
     if not re.search(r"link\(.*\.linked.*INJECTED", trace):
         pytest.fail(trace)
+    if list_stored_ids(site) != ["scene"]:
+        pytest.fail("the store has lost the file")
     assert read_tree(site.inbox).get("scene") == "scene"
