@@ -7,6 +7,7 @@
   3. On a full store, the repeated receipt of an older version's file waited for space for its head record.
 - **Fix:** after 512 entries the head moves to a key of its own, which the first record names, and moves again after each further 512. The import of a copy has a
   completion record that older versions do not write. Only an unavailable store fails the write of a head.
+- **Measured afterwards:** over 10,208 entries on versioned MinIO, a release wrote 0.15 to 1.05 MB (8.3 MB at 11,119 entries before), and no head key exceeded 0.32 MB.
 - **Still open:** until an upgraded node removes the stale head, a tenant's listing reports it, and so does the operator's if there was no adoption. A tenant cannot read the store's ID,
   so its records equal those of a real loss. `test_head_record_from_before_an_adoption_fails_no_listing_of_a_tenant` is expected to fail.
 - **Cost:** a second read for the head of a long chain. A store that was once restored is imported again at its upgrade. If a store refuses a head and then loses
