@@ -12,6 +12,6 @@ The station then sees the same as behind a policer that is common to all its bac
 **Failed attempt.** Taking the loss of the only sending link for its own gave 7.25 Mbit/s in that case, and cost nothing in six minutes with two policed paths. But it also
 separates the links behind a common policer, which fails `CommonPolicerSeparatesNoBackhaulsThatSendInTurns`. Such a station would keep changing its ground node, and each change discards the incomplete segments.
 
-**Cost.** If a common bottleneck appears only during one link's turns, the station can avoid that ground node for five minutes.
+**Cost.** If a common bottleneck appears only during one link's turns, the station can avoid that ground node ([bug 1686](bug-1686-common-congestion-avoids-a-healthy-backhaul.md)).
 
 **Test.** `PolicedPathIsFoundAmongBackhaulsThatSendInTurns`. `PolicedPathIsFoundWhileTheOtherBackhaulIsIdle` is expected to fail.

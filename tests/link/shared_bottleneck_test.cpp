@@ -241,6 +241,17 @@ TEST(SharedBottleneckTest, CommonPolicerSeparatesNoBackhaulsThatSendInTurns) {
   }
 }
 
+TEST(SharedBottleneckTest, CommonPolicerBelowTheSmallestWindowSeparatesNoBackhauls) {
+  AlternatingBackhauls backhauls;
+  backhauls.policer = make_policer(0.5_mbps, 25'000);
+  backhauls.other.forward.next_hop = std::ref(backhauls.policer);
+  backhauls.send_files(backhauls.other, backhauls.policed, 15s);
+  const double rate_ratio = get_unshared_mbps(backhauls.other) / get_unshared_mbps(backhauls.policed);
+  RecordProperty("rate_ratio", std::to_string(rate_ratio));
+  // Expected to fail: the idle link keeps its rate. With two ground nodes, a ratio under 0.25 makes a path slow.
+  EXPECT_NONFATAL_FAILURE(EXPECT_GE(rate_ratio, 0.25), "rate_ratio");
+}
+
 TEST(SharedBottleneckTest, PolicedPathIsFoundWhileTheOtherBackhaulIsIdle) {
   AlternatingBackhauls backhauls;
   backhauls.send_files(backhauls.policed, backhauls.policed, 25s);

@@ -1,19 +1,31 @@
 // Decides whether one backhaul is so much slower than a station's others that its ground node should get no data.
 #pragma once
 
+#include <algorithm>
+
 #include "base/units.hpp"
 
 namespace crossflow {
 
 /// Each ground node gets an equal part of a station's data, so the slowest path limits all of it. Avoiding that path
-/// moves its streams, whose incomplete segments must be sent again, so the verdict is slow and lasts long.
+/// moves its streams, whose incomplete segments must be sent again, so the verdict is slow. Only data shows that the
+/// path has recovered, so it is retried, after a delay that grows while the verdict recurs.
 class SlowPathDetector {
  public:
   /// `equal_part` is the fastest path's capacity divided by the number of ground nodes. Returns true to avoid the path.
   bool update_verdict(Rate capacity, Rate equal_part, ByteCount queued_bytes, TimePoint now) {
-    slow_start_ = capacity < kMinCapacityRatio * equal_part ? get_earliest(slow_start_, now) : std::nullopt;
-    if (slow_start_ && now >= *slow_start_ + kMinSlowDuration && queued_bytes > capacity * kMaxQueueTime)
-      retry_time_ = now + kRetryDelay;
+    if (now < retry_time_ || capacity >= kMinCapacityRatio * equal_part) {
+      slow_start_.reset();
+    } else if (queued_bytes > 0) {
+      // The estimate of an idle path may be stale, so kMinSlowDuration starts with its first data.
+      slow_start_ = get_earliest(slow_start_, now);
+    }
+    if (slow_start_ && now >= *slow_start_ + kMinSlowDuration && queued_bytes > capacity * kMaxQueueTime) {
+      const bool is_recurrence = now < retry_time_ + kMaxRetryDelay;
+      retry_delay_ = is_recurrence ? std::min(kBackoffFactor * retry_delay_, kMaxRetryDelay) : kMinRetryDelay;
+      retry_time_ = now + retry_delay_;
+      slow_start_.reset();
+    }
     return now < retry_time_;
   }
 
@@ -22,9 +34,12 @@ class SlowPathDetector {
   /// Outlasts an estimate that jitter has lowered.
   static constexpr Duration kMinSlowDuration = 3s;
   static constexpr Duration kMaxQueueTime = 500ms;
-  static constexpr Duration kRetryDelay = 5min;
+  static constexpr Duration kMinRetryDelay = 10s;
+  static constexpr Duration kMaxRetryDelay = 5min;
+  static constexpr int kBackoffFactor = 4;
 
   OptionalTime slow_start_;
+  Duration retry_delay_ = kMinRetryDelay;
   TimePoint retry_time_ = TimePoint::min();
 };
 
