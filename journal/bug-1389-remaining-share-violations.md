@@ -58,6 +58,8 @@ so the shares of a fleet in its upgrade would be wrong by that factor. It was dr
 
 **Still open.** Fleet 75 belongs to the first cause. Its mean is 0.815, and 2 of 12 runs miss the promise. Changes outside the mesh made the run of `FleetSampleTest` one of those, with 0.784.
 Halved queues gave a mean of 0.822, and the lower limit on debts 0.814. `FrequentPartitionsOfALossyChainCostNoShare` is now expected to fail, and
-`LossyChainPassesTheOtherChecksAndKeepsItsShareOnAverage` requires the trial's other checks, and a mean of 0.8 over eight runs.
+`LossyChainPassesTheOtherChecksAndKeepsItsShareOnAverage` requires the trial's other checks, a mean of 0.8 over eight runs, and 0.75 in each. That is weaker than the promise.
+Fleet 70026 gets 0.779 to 0.839 in 42 runs, and misses the promise in about half; its cause was not traced. `FailingDownlinkCostsNoShare` is expected to fail.
+Scaled weights broke their property in none of those runs, so `ScalingAllWeightsChangesNoShareBehindAFailingDownlink` must pass.
 
 **Cost.** None.

@@ -52,8 +52,11 @@ TEST(KnownMissTest, LossyChainPassesTheOtherChecksAndKeepsItsShareOnAverage) {
   result.checks.erase(kShareCheck);
   EXPECT_EQ(result.format_failures(), "") << result.log;
   double ratio_sum = 0;
-  for (int run = 0; run < kRunCount; ++run, ++fleet.scenario.seed)
-    ratio_sum += simulate_scenario(fleet.scenario).scores.worst_window.value().ratio;
+  for (int run = 0; run < kRunCount; ++run, ++fleet.scenario.seed) {
+    const double ratio = simulate_scenario(fleet.scenario).scores.worst_window.value().ratio;
+    EXPECT_GE(ratio, 0.75) << "seed " << fleet.scenario.seed;
+    ratio_sum += ratio;
+  }
   RecordProperty("mean_ratio", std::to_string(ratio_sum / kRunCount));
   EXPECT_GE(ratio_sum / kRunCount, 0.8);
 }
@@ -77,14 +80,16 @@ TEST(KnownMissTest, ScalingAllWeightsChangesNoShare) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(violation, std::nullopt), "violation");
 }
 
-// This fleet's ratios differ by over 0.05 only in rare runs, so the test allows no difference at all.
+// This one must pass.
 TEST(KnownMissTest, ScalingAllWeightsChangesNoShareBehindAFailingDownlink) {
   const RandomFleet fleet = make_random_fleet(70026);
-  const double ratio = simulate_scenario(fleet.scenario).scores.worst_window.value().ratio;
-  const Scenario scaled = make_property_case(fleet, FleetProperty::ScaledWeights).variant;
-  const double scaled_ratio = simulate_scenario(scaled).scores.worst_window.value().ratio;
-  EXPECT_NONFATAL_FAILURE(EXPECT_NEAR(scaled_ratio, ratio, 1e-6), "scaled_ratio");
+  const PropertyCase test_case = make_property_case(fleet, FleetProperty::ScaledWeights);
+  EXPECT_EQ(find_property_violation(test_case, simulate_scenario(fleet.scenario), simulate_scenario(test_case.variant)),
+            std::nullopt);
 }
+
+// The same fleet misses the promise itself in about half of its runs.
+TEST(KnownMissTest, FailingDownlinkCostsNoShare) { expect_missed_share(70026, 5 * kMaxRunCount); }
 
 }  // namespace
 }  // namespace crossflow

@@ -54,6 +54,7 @@ TEST(ShareLimitsTest, RetransmissionsOnALossyChainCauseNoElection) {
     const std::uint64_t initial_count = count_changes(10);
     change_count += count_changes(50) - initial_count;
   }
+  EXPECT_LE(change_count, 52U);  // Over 50 sets of four seeds, the mean is 22 and the maximum 38.
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(change_count, 0U), "change_count");
 }
 
