@@ -11,6 +11,6 @@ lists and `usage` omitted the file until `store resolve --as published`.
 delivery record, and the proof does not count after another restore.
 
 **Cost.** For each removal, a read of `origin`, or two GETs on S3. In a copy of a directory, the removal of a restored file reads that file once. In a copy of a
-bucket, each removal adds a HEAD and a permanent record.
+bucket, that removal adds a HEAD and a permanent record. See bugs 1607 and 1608.
 
 **Tests.** `tests/system/test_late_restored_file.py`.

@@ -6,7 +6,7 @@ object back, and the satellite got a receipt. The file stayed in the store, with
 **Cause.** Ground nodes and readers ranked a present object above the resolution, but the delivery had treated the resolution as final.
 
 **Fix.** The resolution of a marked file is final, so the transfer becomes `conflict`. A receipt for a present object requires that its marker is gone, and
-a resolution looks for the object again after it has written the marker. So a concurrent resolution hides no acknowledged file.
+a resolution looks for the object again after it has written the marker. So a concurrent resolution hides no acknowledged file. Readers first hid the returned object too, which bug 1603 undid.
 
 **Cost.** One GET whenever a node meets a ledger record whose object is present. The returned object stays in the bucket, and its file needs `fleet resend`.
 

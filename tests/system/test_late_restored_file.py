@@ -1,10 +1,13 @@
 """A restore brings a file back after its satellite's query has made it unresolved, and the file is then removed."""
 
+import re
 import shutil
+import time
+from pathlib import Path
 
 import pytest
 from local_fleet import TENANT, LocalFleet, wait_until
-from minio_server import MinioServer
+from minio_server import BUCKET, MinioServer
 from test_bucket_restore import copy_object, list_keys, minio, remove_keys, rewrite_keys
 from test_store_identity import send_file, wait_for_receipt
 from test_store_restore import assert_unresolved
@@ -120,3 +123,47 @@ def test_removal_of_an_absent_object_from_a_restored_bucket_proves_nothing(fleet
     deliver_and_remove(fleet)
     fleet.start_nodes()
     assert_unresolved(fleet, "scene")
+
+
+def test_removal_of_a_release_after_the_restore_of_a_bucket_adds_no_record(fleet: LocalFleet,
+                                                                           minio: MinioServer) -> None:
+    fleet.start_nodes()
+    send_file(fleet, "first", "--wait")
+    fleet.nodes["ground"].stop()
+    rewrite_keys(minio)
+    fleet.start_nodes()
+    send_file(fleet, "second", "--wait")
+    time.sleep(2)  # Last-Modified has a resolution of 1 s.
+    send_file(fleet, "scene", "--wait")
+    fleet.nodes["ground"].stop()
+    # A ground node proves its own commits during its first minute in a copy.
+    for key in list_keys(minio, "ledger"):
+        if "/.scene." in key and key.endswith(".copy"):
+            minio.send_request(f"{BUCKET}/{key}", "--request", "DELETE")
+    keys = [key for key in list_keys(minio, "ledger") if "scene" in key]
+    deliver_and_remove(fleet)
+    assert list_keys(minio, "objects") == []
+    assert [key for key in list_keys(minio, "ledger") if "scene" in key] == keys
+    send_file(fleet, "scene")
+    assert_acknowledged_without_an_operator(fleet)
+
+
+def count_read_bytes() -> int:
+    """Includes the child processes that have ended."""
+    return int(re.findall(r"rchar: (\d+)", Path("/proc/self/io").read_text())[0])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the hash proves that a restored file is intact")
+def test_removal_from_a_restored_directory_reads_no_content(fleet: LocalFleet) -> None:
+    size_bytes = 16 << 20
+    source = fleet.add_chain(rate_mbps=200)
+    fleet.start_nodes()
+    (fleet.directory / "large").write_bytes(bytes(size_bytes))
+    source.send_files("--wait", fleet.directory / "large")
+    fleet.nodes["ground"].stop()
+    (fleet.directory / "output").mkdir()
+    run_reader(fleet, "releases", "deliver", "--tenant", TENANT, "--to", fleet.directory / "output")
+    shutil.copytree(fleet.store_directory.rename(fleet.directory / "original"), fleet.store_directory)
+    start_bytes = count_read_bytes()
+    deliver_and_remove(fleet)
+    assert count_read_bytes() - start_bytes < size_bytes

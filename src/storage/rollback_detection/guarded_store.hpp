@@ -43,6 +43,8 @@ class GuardedStore final : public DeliveryStore {
 
   /// With `is_urgent`, the next call compares the store with `known` first; otherwise check_store() does.
   void set_known_stores(const KnownStores& known, bool is_urgent, WallTime now);
+  /// Call it once a neighbor has reported the stores that it knows, and set_known_stores() has passed them.
+  void record_link() { has_had_link_ = true; }
   /// Returns the identity and this node's head, once the store has passed the last urgent comparison.
   [[nodiscard]] KnownStores get_announcement();
   [[nodiscard]] StoreCondition get_condition();
@@ -54,6 +56,9 @@ class GuardedStore final : public DeliveryStore {
 
   /// Opens the store if necessary, and audits a part of it. Call it every few seconds.
   Result<> check_store();
+  /// Fails with Unavailable if the store has no history, and was created beside a used store that this node does not
+  /// know. The creation cannot notice that while the other store is unreadable.
+  Result<> check_creation();
   /// Gives a store with a Conflict fault a new identity, which replaces the fleet's. A location without a store needs
   /// `may_create`. Returns false if the store has no fault.
   Result<bool> adopt_store(bool may_create);
@@ -91,15 +96,16 @@ class GuardedStore final : public DeliveryStore {
   Result<DeliveryStatus> call_for_status(const FileKey& key, const Call& call);
   Result<SessionPointer> acquire_session();
   Error record_failure(const SessionPointer& session, Error error);
+  /// Returns the name of another location whose first history chain began before `end_time_ms` and is absent from
+  /// `known`. That may then lack the store of this location too, which may be an empty mount point.
+  [[nodiscard]] std::optional<std::string> find_unknown_location(const KnownStores& known,
+                                                                 std::uint64_t end_time_ms) const;
   /// Requires mutex_.
   void end_session();
 
   // These require open_mutex_.
   Result<SessionPointer> refresh_session();
   Result<SessionPointer> open_session(const KnownStores& known, WallTime now);
-  /// Fails with Conflict if `known` lacks the first history chain of another location. It may then lack the store of
-  /// this location too, which may be an empty mount point.
-  [[nodiscard]] Result<> check_other_locations(const KnownStores& known) const;
   /// Fails with Conflict if a copy of a remote store has appeared since this process refused the location, unless an
   /// operator has adopted it. A bucket cannot be renamed into place, so its restore may still be running.
   Result<> check_restore_end(StoreSession& session);
@@ -114,6 +120,8 @@ class GuardedStore final : public DeliveryStore {
   const Credentials* const credentials_;
   std::atomic<std::uint64_t> version_ = 0;
   std::atomic<std::uint64_t> closure_count_ = 0;
+  std::atomic<bool> has_had_link_ = false;
+  std::atomic<bool> has_seen_records_ = false;  ///< Whether this process has found or written a history or a ledger.
 
   std::mutex open_mutex_;  // Held during I/O, and before mutex_.
   Random random_;

@@ -46,11 +46,16 @@ Result<std::optional<BucketOrigin::Copy>> BucketOrigin::find_copy() {
 Result<bool> BucketOrigin::is_original_record(const CommittedAttempt& attempt) {
   ASSIGN_OR_RETURN(const auto copy, find_copy());
   if (!copy) return true;
-  ASSIGN_OR_RETURN(const S3Response record, fetch_record(get_ledger_record_key(attempt.file)));
-  // A restore can still be running at the first use, and a ground node's clock can be fast, so both times count.
-  if (std::min(record.modification_time_s, get_release_time_s(attempt)) > copy->first_use_time_s) return true;
+  ASSIGN_OR_RETURN(const bool is_later, is_committed_after(attempt, copy->first_use_time_s));
+  if (is_later) return true;
   ASSIGN_OR_RETURN(const auto proof, backend_.read_record(get_copy_proof_key(attempt)));
   return proof == copy->id;
+}
+
+Result<bool> BucketOrigin::is_committed_after(const CommittedAttempt& attempt, std::int64_t first_use_time_s) {
+  ASSIGN_OR_RETURN(const S3Response record, fetch_record(get_ledger_record_key(attempt.file)));
+  // A restore can still be running at the first use, and a ground node's clock can be fast, so both times count.
+  return std::min(record.modification_time_s, get_release_time_s(attempt)) > first_use_time_s;
 }
 
 void BucketOrigin::prove_early_records(std::span<const CommittedAttempt> attempts) {
@@ -71,6 +76,10 @@ Result<> BucketOrigin::renew_proof(const Attempt& attempt, const std::string& ob
   ASSIGN_OR_RETURN(const S3Response original_time, fetch_record(kOriginTimeKey));
   if (is_original_store(origin, original_time)) return {};
   const std::string id = std::to_string(origin.modification_time_s);
+  const Result<S3Response> first_use = fetch_record("copies/" + id);
+  ASSIGN_OR_RETURN(const auto record, Ledger(backend_).read_record(attempt.file));
+  if (!record || !record->release) return {};
+  if (first_use && is_committed_after({attempt, &*record->release}, first_use->modification_time_s) == true) return {};
   RETURN_IF_ERROR(client_.send_request({.method = "HEAD", .key = object_key}));
   return backend_.replace_record(get_copy_proof_key(attempt), id);
 }

@@ -31,11 +31,12 @@ class BucketOrigin {
   /// Call it for `attempts` that this process has just committed. Without its proof, a record only needs an operator's
   /// answer, so errors are ignored.
   void prove_early_records(std::span<const CommittedAttempt> attempts);
-  /// In a copy of the store, records that the object `object_key` of `attempt` is present there. Creates no record in a
-  /// store that lacks its origin, as during a restore.
+  /// In a copy of the store, records that the object `object_key` of `attempt` is present there, unless the times of
+  /// its ledger record are proof enough. Creates no record in a store that lacks its origin, as during a restore.
   Result<> renew_proof(const Attempt& attempt, const std::string& object_key);
 
  private:
+  Result<bool> is_committed_after(const CommittedAttempt& attempt, std::int64_t first_use_time_s);
   Result<S3Response> fetch_record(const std::string& key);
   /// Creates the record with the text of `make_text` if it is absent.
   Result<S3Response> fetch_or_create_record(const std::string& key,

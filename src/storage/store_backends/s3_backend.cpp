@@ -228,16 +228,18 @@ class S3Backend final : public StoreBackend {
   Result<bool> is_published(const Attempt& attempt) override {
     ASSIGN_OR_RETURN(const auto marker, read_unresolved_marker(*this, attempt));
     if (!marker) return true;
-    ASSIGN_OR_RETURN(const auto resolution, read_record(get_resolution_key(attempt)));
-    if (resolution) return resolution == kPublishedResolution;
+    // A ground node before 0.3.0 acknowledges a present object despite a resolution as lost, and leaves no record.
     const Result<> object = send_command({.method = "HEAD", .key = get_object_key(attempt)});
     RETURN_IF_ERROR(ignore_error(ErrorCode::NotFound, object));
-    return object.has_value();
+    ASSIGN_OR_RETURN(const auto resolution, read_record(get_resolution_key(attempt)));
+    return object || resolution == kPublishedResolution;
   }
 
   Result<> discard_attempt(const Attempt& attempt) override {
     if (attempt.is_registered()) RETURN_IF_ERROR(abort_uploads(attempt));
-    RETURN_IF_ERROR(remove_record(attempt.get_key(kObjectArea)));
+    // An attempt that is resolved as lost counts as cancelled, but its returned object may be acknowledged.
+    ASSIGN_OR_RETURN(const bool is_resolved, has_entry(get_resolution_key(attempt)));
+    if (!is_resolved) RETURN_IF_ERROR(remove_record(attempt.get_key(kObjectArea)));
     return remove_staging_entry(attempt);
   }
 
@@ -304,7 +306,7 @@ class S3Backend final : public StoreBackend {
   }
 
   /// An absent object was removed by its tenant, unless its record is from a backup, which may never have had it. A
-  /// resolution as lost is final even if the object returns, because readers have skipped the release.
+  /// resolution as lost prevents a receipt even if the object returns, because readers may have skipped the release.
   Result<PublicationState> infer_state(const CommittedAttempt& attempt) {
     const Result<> object = send_command({.method = "HEAD", .key = get_object_key(attempt)});
     RETURN_IF_ERROR(ignore_error(ErrorCode::NotFound, object));
@@ -314,7 +316,7 @@ class S3Backend final : public StoreBackend {
     // Readers take the object's key from the ledger record, so no other attempt can replace it. The source keeps its
     // copy after a cancellation that it has not asked for.
     if (resolution == kLostResolution) return PublicationState::Cancelled;
-    // With the marker, a concurrent resolution as lost would hide the acknowledged object from readers.
+    // With the marker, a concurrent resolution as lost would hide the release once its object is removed.
     if (object) return remove_record(get_unresolved_key(attempt.file)).map([] { return PublicationState::Complete; });
     ASSIGN_OR_RETURN(const bool is_proved,
                      resolution == kPublishedResolution ? true : origin_.is_original_record(attempt));
