@@ -97,7 +97,10 @@ TEST(RecordMaintenanceTest, FailedCompactionStopsOnlyItsStore) {
     for (const char* file_id : {"a", "b"}) require_value(SampleFile({"imaging", file_id}, 1, 10).deliver_file(ground));
   }
   require_value(compact_due_records(stores, kStartTime));
-  require_value(replace_file(get_posix_file_system(), stores[0] + "/.crossflow/compaction/start", as_byte_view("?")));
+  // A directory can be neither read nor replaced as a record.
+  const std::string start_path = stores[0] + "/.crossflow/compaction/start";
+  ASSERT_TRUE(std::filesystem::remove(start_path));
+  ASSERT_TRUE(std::filesystem::create_directory(start_path));
   EXPECT_FALSE(compact_due_records(stores, kStartTime + 100 * 24h));
   EXPECT_GT(std::filesystem::hard_link_count(stores[1] + "/.crossflow/ledger/imaging/a.json"), 1);
 }
