@@ -12,7 +12,7 @@ from datetime import datetime, timezone
 
 import pytest
 import test_tenant_delivery
-from local_fleet import TENANT, run_crossflow, wait_until
+from local_fleet import TENANT, create_fleet, run_crossflow, wait_until
 from minio_server import BUCKET
 from test_delivery_progress import send_member
 from test_delivery_safety import DELIVER_COMMAND, get_record_path, list_stored_ids, trace_delivery
@@ -532,6 +532,31 @@ def test_wrong_second_store_keeps_its_late_releases(fleet, monkeypatch):
     entry_path.write_text("\n")
     shutil.copy(stores[0] / ".crossflow/format", stores[1] / ".crossflow")
     assert subprocess.run(command).returncode == 2 and entry_path.exists()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the position of a second store is checked")
+def test_second_store_of_another_fleet_is_neither_delivered_nor_emptied(fleet, monkeypatch):
+    site, stores, command = send_to_two_stores(fleet, monkeypatch)
+    stores[1].rename(fleet.directory / "unmounted")
+    with create_fleet() as other_fleet:
+        _, other_stores, _ = send_to_two_stores(other_fleet, monkeypatch)
+        shutil.copytree(other_stores[1], stores[1])
+    foreign_ids = set(os.listdir(stores[1] / TENANT))
+    subprocess.run(command)
+    assert set(os.listdir(stores[1] / TENANT)) == foreign_ids
+    assert not foreign_ids & set(os.listdir(site.inbox))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a removal in a backup counts as finished")
+def test_backup_in_place_of_the_second_store_skips_no_removal(fleet, monkeypatch):
+    _, stores, command = send_to_two_stores(fleet, monkeypatch)
+    original_path = stores[1].rename(fleet.directory / "unmounted")
+    shutil.copytree(original_path, stores[1])
+    subprocess.run(command)
+    shutil.rmtree(stores[1])
+    original_path.rename(stores[1])
+    subprocess.run(command, check=True)
+    assert not os.listdir(stores[1] / TENANT)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="one thread removes the files of all stores")

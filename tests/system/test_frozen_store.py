@@ -15,8 +15,8 @@ FITHAW = 0xC0045878
 
 
 @pytest.mark.skipif(not shutil.which("mkfs.ext4"), reason="needs e2fsprogs")
-@pytest.mark.parametrize("is_copy", [False, True])
-def test_ground_status_writes_nothing_to_a_frozen_store(fleet: LocalFleet, is_copy: bool) -> None:
+@pytest.mark.parametrize("is_copy, is_truncated", [(False, False), (True, False), (True, True)])
+def test_ground_status_writes_nothing_to_a_frozen_store(fleet: LocalFleet, is_copy: bool, is_truncated: bool) -> None:
     fleet.add_chain()
     image = fleet.directory / "image"
     subprocess.run(["mkfs.ext4", "-q", image, "100M"], check=True, capture_output=True)
@@ -34,6 +34,7 @@ def test_ground_status_writes_nothing_to_a_frozen_store(fleet: LocalFleet, is_co
     (fleet.directory / "ground/telemetry.1").unlink(missing_ok=True)
     script = 'cd "$0"; rm -rf .crossflow/commands/telemetry.1; '
     script += "echo copy > .crossflow/origin" if is_copy else f"rm -r {TENANT}/scene"
+    script += f"; truncate --size 1 {TENANT}/scene/*" if is_truncated else ""
     subprocess.run([*prefix, "sh", "-ec", script, fleet.store_directory], check=True)
     ground.start()
     wait_until(lambda: ground.send_request("GET", "/v1/stores").json["stores"][0].get("id"))
@@ -43,7 +44,8 @@ def test_ground_status_writes_nothing_to_a_frozen_store(fleet: LocalFleet, is_co
     assert os.fstat(descriptor).st_dev != fleet.directory.stat().st_dev
     fcntl.ioctl(descriptor, FIFREEZE)
     try:
-        assert "acknowledged" in ground.run_client("status", f"{TENANT}/scene").stdout
+        result = ground.run_client("status", f"{TENANT}/scene", exit_code=5 if is_truncated else 0)
+        assert ("acknowledged" in result.stdout) != is_truncated
     finally:
         fcntl.ioctl(descriptor, FITHAW)
         os.close(descriptor)

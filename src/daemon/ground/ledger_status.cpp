@@ -33,14 +33,16 @@ bool is_ended_by(const LedgerRecord& record, const std::string& node_name, const
   return record.release ? record.release->satellite == node_name : entry.state() != to_string(TransferState::Failed);
 }
 
-/// A restored store lists an absent file, but gives no receipt for it.
+/// A restored store lists an absent or truncated file, but gives no receipt for it.
 Result<bool> is_acknowledgeable(DeliveryStore& store, const LedgerRecord& record) {
   ASSIGN_OR_RETURN(bool is_published, store.is_published(record));
   if (!is_published) return false;
   RETURN_IF_ERROR(store.access_records([&](StoreBackend& backend) -> Result<> {
     ASSIGN_OR_RETURN(const bool is_marked, backend.has_entry(get_unresolved_key(record.key.file)));
     const Attempt attempt = get_released_attempt(record);
-    if (!is_marked && backend.open_release(backend.get_release_path(attempt, record.release->name))) return {};
+    const auto size = backend.open_release(backend.get_release_path(attempt, record.release->name))
+                          .and_then([](const std::unique_ptr<File>& content) { return content->get_size(); });
+    if (!is_marked && size == record.release->size) return {};
     ASSIGN_OR_RETURN(const std::string copy_id, backend.read_copy_id());
     if (copy_id.empty()) return {};
     ASSIGN_OR_RETURN(const Publication publication, backend.finish_publication({attempt, &*record.release}));
