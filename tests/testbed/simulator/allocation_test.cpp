@@ -1,4 +1,6 @@
 // The allocation in whole simulated fleets, on workloads at the edges of its design.
+#include <gtest/gtest-spi.h>
+
 #include "tests/testbed/simulator/test_scenario.hpp"
 
 namespace crossflow {
@@ -68,6 +70,20 @@ TEST(AllocationTest, AMinimumRateCountsUdpPayload) {
   for (const char* tenant : {"alpha", "beta"}) scenario.add_file(1, 100'000'000, 0, tenant);
   scenario.policy["alpha"].fleet_terms.min_rate = 9_mbps;
   expect_scores(scenario, 0.945, 0.85);
+}
+
+TEST(AllocationTest, SmallShareBesideALargeMinimumRateIsMetInEveryRun) {
+  TestScenario scenario = make_chain_scenario(make_link(10_mbps));
+  for (const char* tenant : {"alpha", "beta"}) scenario.add_file(1, 100'000'000, 0, tenant);
+  scenario.policy["alpha"].fleet_terms.min_rate = 9_mbps;
+  scenario.duration_s = 62;
+  scenario.must_drain = false;
+  double ratio = 1;
+  for (scenario.seed = 1; scenario.seed <= 300 && ratio >= 0.8; ++scenario.seed)
+    ratio = run_without_payload(scenario).scores.worst_window.value().ratio;
+  RecordProperty("run_count", std::to_string(scenario.seed - 1));
+  RecordProperty("ratio", std::to_string(ratio));
+  EXPECT_NONFATAL_FAILURE(EXPECT_GE(ratio, 0.8), "ratio");
 }
 
 TEST(AllocationTest, ATenantsWeightIsSplitBetweenUnconnectedSatellites) {

@@ -277,18 +277,35 @@ TEST_F(TenantRateTest, ReceiveOnlyDownlinkWorksBesideAnUplinkWithAnotherGroundNo
   EXPECT_NONFATAL_FAILURE(EXPECT_GT(sent_mbps, 1.5), "sent_mbps");
 }
 
-TEST_F(TenantRateTest, StationAcceptsOpenLoopPacketsBesideANarrowUplink) {
-  TestScenario& scenario = create_return_path(0.008_mbps, /*ground_node_count=*/1);
-  scenario.links[0].start_s = 5;
-  scenario.links[1].conditions = {.rate = 0.05_mbps, .delay = 300ms};
-  run_until(45);
-  const auto get_counters = [&](NodeIndex node) {
-    return get_host(node).get_node()->get_statistics().ports[0].counters;
-  };
-  const std::uint64_t sent_count = get_counters(0).sent_data_packets;
-  const std::uint64_t received_count = get_counters(scenario.get_station(0)).received_data_packets;
-  ASSERT_GT(sent_count, 1000U);
-  EXPECT_GT(received_count, sent_count * 8 / 10);
+class NarrowUplinkTest : public TenantRateTest {
+ protected:
+  /// Returns the fraction of the satellite's open-loop data packets that the station accepts.
+  double measure_accepted_fraction(std::uint64_t seed_offset) {
+    TestScenario& scenario = create_return_path(0.008_mbps, /*ground_node_count=*/1);
+    scenario.seed += seed_offset;
+    scenario.links[0].start_s = 5;
+    scenario.links[1].conditions = {.rate = 0.05_mbps, .delay = 300ms};
+    run_until(45);
+    const auto get_counters = [&](NodeIndex node) {
+      return get_host(node).get_node()->get_statistics().ports[0].counters;
+    };
+    const std::uint64_t sent_count = get_counters(0).sent_data_packets;
+    const std::uint64_t received_count = get_counters(scenario.get_station(0)).received_data_packets;
+    EXPECT_GT(sent_count, 1000U);
+    return static_cast<double>(received_count) / static_cast<double>(sent_count);
+  }
+};
+
+TEST_F(NarrowUplinkTest, StationAcceptsOpenLoopPacketsBesideANarrowUplink) {
+  EXPECT_GT(measure_accepted_fraction(/*seed_offset=*/0), 0.8);
+}
+
+TEST_F(NarrowUplinkTest, StationAcceptsOpenLoopPacketsInEveryRun) {
+  double min_fraction = 1;
+  for (std::uint64_t offset = 0; offset < 20; ++offset)
+    min_fraction = std::min(min_fraction, measure_accepted_fraction(offset));
+  RecordProperty("min_fraction", std::to_string(min_fraction));
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(min_fraction, 0.8), "min_fraction");
 }
 
 TEST_F(TenantRateTest, ReturnPathSurvivesQuickRestartsOfTheGroundNode) {
