@@ -6,6 +6,6 @@
 
 **Fix.** The command also watches for a leaving writer if the file's change time is a multiple of 10 ms, as on FAT, exFAT and JFFS2.
 
-**Cost.** One inotify instance for each such file while it is sent. If none is left, the file is refused and stays.
+**Cost.** One inotify watch for each such file while it is sent, also by a watch (see bug 1521). If none is left, the file is refused and stays.
 
 **Test.** `test_move_without_a_lease_notices_a_write_within_one_tick_of_fat`, which emulates FAT's status with a preloaded library.

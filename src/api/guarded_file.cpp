@@ -1,7 +1,6 @@
 #include "api/guarded_file.hpp"
 
 #include <fcntl.h>
-#include <poll.h>
 
 #include <cstdio>
 #include <thread>
@@ -74,7 +73,7 @@ GuardedFile::GuardedFile(FileReader& reader, std::function<WriterState()> detect
   change_time_ = to_duration(reader.read_status().st_ctim);
   const bool has_coarse_times = *change_time_ % kCoarseTimeResolution == 0s;
   if (detect_writer_ && (has_coarse_times || has_untimed_mappings(reader.get_descriptor())))
-    writer_events_ = watch_leaving_writers(reader.get_descriptor());
+    writer_events_.emplace(reader.get_descriptor());
 }
 
 WriterState GuardedFile::get_writer_state() const {
@@ -82,9 +81,7 @@ WriterState GuardedFile::get_writer_state() const {
     return has_read_lease(reader_.get_descriptor()) ? WriterState::Absent : WriterState::Present;
   const WriterState state = detect_writer_ ? detect_writer_() : WriterState::Unknown;
   if (state != WriterState::Absent || !writer_events_) return state;
-  if (!*writer_events_) return WriterState::Unknown;
-  pollfd entry{writer_events_->get(), POLLIN, 0};
-  return TEMP_FAILURE_RETRY(poll(&entry, 1, 0)) == 0 ? WriterState::Absent : WriterState::Present;
+  return writer_events_->get_writer_state();
 }
 
 Result<> GuardedFile::check_finished() const {
@@ -92,6 +89,12 @@ Result<> GuardedFile::check_finished() const {
   const WriterState state = get_writer_state();
   if (state == WriterState::Present)
     return make_error(ErrorCode::Conflict, "{} is open for writing, or was opened for writing meanwhile", path);
+  if (state == WriterState::Unknown && writer_events_ && !writer_events_->is_active()) {
+    return make_error(ErrorCode::Conflict,
+                      "cannot tell whether {} has a writer without a lease or an inotify watch (see "
+                      "fs.inotify.max_user_instances and fs.inotify.max_user_watches)",
+                      path);
+  }
   if (state == WriterState::Unknown) {
     return make_error(ErrorCode::Conflict,
                       "cannot tell whether {} has a writer, because the kernel reveals that only for a local file, to "

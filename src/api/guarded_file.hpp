@@ -4,6 +4,7 @@
 #include <functional>
 
 #include "api/file_reader.hpp"
+#include "api/leaving_writer_watch.hpp"
 #include "api/read_lease.hpp"
 
 namespace crossflow {
@@ -60,7 +61,7 @@ class GuardedFile final : public ContentReader {
   /// Without a lease, only this reveals a writer that has restored the modification time and left.
   std::optional<Duration> change_time_;
   /// Set without a lease if a writer can come and leave between two checks, and change no timestamp.
-  std::optional<FileDescriptor> writer_events_;
+  std::optional<LeavingWriterWatch> writer_events_;
 };
 
 }  // namespace crossflow

@@ -2,15 +2,12 @@
 
 #include <fcntl.h>
 #include <linux/magic.h>
-#include <sys/inotify.h>
 #include <sys/vfs.h>
 
 #include <algorithm>
 #include <cerrno>
 #include <csignal>
 #include <mutex>
-
-#include "api/file_reader.hpp"
 
 namespace crossflow {
 namespace {
@@ -70,13 +67,6 @@ bool has_untimed_mappings(int descriptor) {
   if (fstatfs(descriptor, &volume) != 0) return false;
   const auto type = static_cast<std::uint32_t>(volume.f_type);
   return type == TMPFS_MAGIC || type == RAMFS_MAGIC;
-}
-
-FileDescriptor watch_leaving_writers(int descriptor) {
-  FileDescriptor events(inotify_init1(IN_CLOEXEC));
-  if (!events || inotify_add_watch(events.get(), get_descriptor_path(descriptor).c_str(), IN_CLOSE_WRITE) < 0)
-    return {};
-  return events;
 }
 
 }  // namespace crossflow

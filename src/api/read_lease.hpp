@@ -24,8 +24,5 @@ bool has_read_lease(int descriptor);
 
 /// Returns true if a write through a shared mapping can leave all of the file's timestamps unchanged.
 bool has_untimed_mappings(int descriptor);
-/// Returns a descriptor that becomes and stays readable once a writer has left the file, or none after a failure. It is
-/// readable before detect_writer() stops seeing that writer.
-FileDescriptor watch_leaving_writers(int descriptor);
 
 }  // namespace crossflow

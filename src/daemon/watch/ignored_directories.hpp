@@ -7,8 +7,8 @@
 #include <unordered_map>
 
 #include "api/file_identity.hpp"
+#include "api/inotify_events.hpp"
 #include "base/posix.hpp"
-#include "daemon/watch/inotify_events.hpp"
 
 namespace crossflow {
 

@@ -17,6 +17,15 @@ constexpr std::uint32_t kWatchMask =
     IN_CREATE | IN_MODIFY | IN_CLOSE_WRITE | IN_ATTRIB | IN_MOVE | IN_DELETE | IN_ONLYDIR | IN_EXCL_UNLINK;
 /// The two events of a rename can be interleaved with those of one concurrent rename for each core.
 constexpr std::size_t kMaxRenameSources = 256;
+/// Bounds one read while directories keep leaving the tree.
+constexpr std::size_t kMaxRenameReads = 16;
+
+/// A rename holds the lock of its source's parent until it has queued both events, and a listing needs that lock.
+void wait_for_renames(const std::string& parent_path) {
+  const Result<FileDescriptor> parent = open_canonical_directory(parent_path);
+  std::error_code error;
+  if (parent) std::ignore = fs::directory_iterator(get_descriptor_path(parent->get()), error);
+}
 
 TreeObserver::Change get_change(std::uint32_t mask) {
   using enum TreeObserver::Change;
@@ -162,8 +171,9 @@ bool TreeMonitor::read_changes(TreeObserver& observer) {
 }
 
 bool TreeMonitor::read_queued_events(TreeObserver& observer) {
-  const std::optional<std::vector<InotifyEvent>> events = read_inotify_events(descriptor_.get());
+  std::optional<std::vector<InotifyEvent>> events = read_inotify_events(descriptor_.get());
   if (!events) return false;
+  complete_directory_renames(*events);
   // The source of a rename is queued first, so this order finds that of each event.
   uncertain_read_count_ = std::max(uncertain_read_count_ - 1, 0);
   read_ignored_directories(observer);
@@ -186,6 +196,24 @@ bool TreeMonitor::read_queued_events(TreeObserver& observer) {
   // The next read can have the other event of each new source.
   while (rename_sources_.size() > kMaxRenameSources + new_source_count) rename_sources_.erase(rename_sources_.begin());
   return is_complete;
+}
+
+void TreeMonitor::complete_directory_renames(std::vector<InotifyEvent>& events) const {
+  for (std::size_t read_count = 0, index = 0; read_count < kMaxRenameReads; ++read_count) {
+    std::map<std::uint32_t, int> source_watches;  // By cookie.
+    for (; index < events.size(); ++index) {
+      const InotifyEvent& event = events[index];
+      if (event.mask == (IN_MOVED_FROM | IN_ISDIR)) source_watches[event.cookie] = event.watch;
+      if (event.mask == (IN_MOVED_TO | IN_ISDIR)) source_watches.erase(event.cookie);
+    }
+    if (source_watches.empty()) return;
+    for (const auto& [cookie, watch] : source_watches) {
+      if (const auto parent = directories_.find(watch); parent != directories_.end())
+        wait_for_renames(root_ + '/' + parent->second);
+    }
+    const auto later_events = read_inotify_events(descriptor_.get());
+    if (later_events) events.insert(events.end(), later_events->begin(), later_events->end());
+  }
 }
 
 void TreeMonitor::add_ignored_directory(const std::string& name) {

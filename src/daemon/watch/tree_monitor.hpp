@@ -78,6 +78,9 @@ class TreeMonitor {
   void add_ignored_directory(const std::string& name);
   void read_ignored_directories(TreeObserver& observer);
   bool read_queued_events(TreeObserver& observer);
+  /// Reads on until `events` has both events of each rename of a directory within the tree. A directory with only the
+  /// first one loses its watch, and with it the order of the rename and the next files.
+  void complete_directory_renames(std::vector<InotifyEvent>& events) const;
   void handle_event(const std::string& name, std::uint32_t mask, std::uint32_t cookie, TreeObserver& observer);
 
   std::string root_;

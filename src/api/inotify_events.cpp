@@ -1,4 +1,4 @@
-#include "daemon/watch/inotify_events.hpp"
+#include "api/inotify_events.hpp"
 
 #include <sys/ioctl.h>
 #include <unistd.h>
