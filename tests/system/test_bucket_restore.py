@@ -91,6 +91,25 @@ def test_restored_bucket_gives_no_receipt_for_an_absent_file(fleet: LocalFleet, 
     wait_for_receipt(fleet, "again")
 
 
+@pytest.mark.parametrize("content", [
+    "sc",
+    pytest.param("xxxxx", marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the size counts")),
+])
+def test_restored_bucket_gives_no_receipt_for_a_damaged_object(fleet: LocalFleet, minio: MinioServer,
+                                                               content: str) -> None:
+    fleet.start_nodes()
+    send_file(fleet, "scene", "--wait")
+    fleet.nodes["ground"].stop()
+    rewrite_keys(minio)
+    [key] = list_keys(minio, "objects")
+    assert "200 OK" in minio.send_request(f"{BUCKET}/{key}", "--request", "PUT", "--data-binary", content)
+    fleet.start_nodes()
+    assert_unresolved(fleet, "scene")
+    resolve_file(fleet, "scene", "lost")
+    source, path = fleet.nodes["source"], f"/v1/transfers/{TENANT}/scene"
+    wait_until(lambda: source.send_request("GET", path).json["state"] == "conflict")
+
+
 @pytest.mark.parametrize("is_copy", [False, True])
 def test_removal_from_the_same_bucket_needs_no_operator(fleet: LocalFleet, minio: MinioServer, is_copy: bool) -> None:
     if is_copy:

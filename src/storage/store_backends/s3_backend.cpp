@@ -308,16 +308,19 @@ class S3Backend final : public StoreBackend {
   /// An absent object was removed by its tenant, unless its record is from a backup, which may never have had it. A
   /// resolution as lost prevents a receipt even if the object returns, because readers may have skipped the release.
   Result<PublicationState> infer_state(const CommittedAttempt& attempt) {
-    const Result<> object = send_command({.method = "HEAD", .key = get_object_key(attempt)});
-    RETURN_IF_ERROR(ignore_error(ErrorCode::NotFound, object));
-    ASSIGN_OR_RETURN(const auto marker, object ? read_unresolved_marker(*this, attempt) : std::nullopt);
-    if (object && !marker) return PublicationState::Complete;
+    const auto response = client_.send_request({.method = "HEAD", .key = get_object_key(attempt)});
+    if (!response && response.error().code != ErrorCode::NotFound) return tl::make_unexpected(response.error());
+    // A restore can leave a truncated object, which proves as little as an absent one.
+    const bool has_object = response && response->content_length == attempt.release->size;
+    ASSIGN_OR_RETURN(const auto marker, has_object ? read_unresolved_marker(*this, attempt) : std::nullopt);
+    if (has_object && !marker) return PublicationState::Complete;
     ASSIGN_OR_RETURN(const auto resolution, read_record(get_resolution_key(attempt)));
     // Readers take the object's key from the ledger record, so no other attempt can replace it. The source keeps its
     // copy after a cancellation that it has not asked for.
     if (resolution == kLostResolution) return PublicationState::Cancelled;
     // With the marker, a concurrent resolution as lost would hide the release once its object is removed.
-    if (object) return remove_record(get_unresolved_key(attempt.file)).map([] { return PublicationState::Complete; });
+    if (has_object)
+      return remove_record(get_unresolved_key(attempt.file)).map([] { return PublicationState::Complete; });
     ASSIGN_OR_RETURN(const bool is_proved,
                      resolution == kPublishedResolution ? true : origin_.is_original_record(attempt));
     return is_proved ? PublicationState::Complete : PublicationState::Unknown;
