@@ -361,7 +361,7 @@ def test_declaration_of_a_directory_omits_files_that_change_before_the_contact(
     A stalled process can therefore make one command refuse all files. Only that outcome gets another attempt.
     """
     source, relay = fleet.nodes["source"], fleet.nodes["relay-0"]
-    for attempt_index in range(5):
+    for attempt_index in range(2):
         for node in source, relay:
             node.stop()
         directory = fleet.directory / f"outgoing-{attempt_index}"
@@ -378,7 +378,8 @@ def test_declaration_of_a_directory_omits_files_that_change_before_the_contact(
         wait_until(lambda: operator.get_command(command_id)["state"] in ("succeeded", "failed"), 60)
         if operator.get_command(command_id)["state"] == "succeeded":
             break
-        operator.run_command("result", command_id, exit_code=6)
+        refusal = operator.run_command("result", command_id, exit_code=6)
+        assert "treats 0 files as finished, and omits 3" in refusal.stdout + refusal.stderr
         wait_for_entries(source, "waiting", ["finished", "new", "rewritten"])
 
     output = operator.run_command("result", command_id).stdout

@@ -189,8 +189,8 @@ def test_replaced_ground_node_confirms_no_cancellation_before_its_first_link(fle
     assert request_cancellation(fleet, *arguments) is None
 
 
-@pytest.mark.parametrize("scenario", ["file", "product", pytest.param("own_releases", marks=pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a store with releases looks like a new fleet's late second store"))])
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the store looks like a new fleet's late second store")
+@pytest.mark.parametrize("scenario", ["file", "product", "own_releases"])
 def test_replaced_site_confirms_no_cancellation_in_a_mount_point(fleet: LocalFleet, scenario: str) -> None:
     create_second_store_in_mount_point(fleet, has_releases=True)
     for name in "station", "source":

@@ -56,11 +56,12 @@ Result<RotatedKey> load_newest_key(const NodeConfiguration& configuration) {
     if (!get_posix_file_system().has_path(path).value_or(false)) continue;
     if (const Result<> loaded = load_copy(path); !loaded) failure = loaded;
   }
+  // A copy under another name may be revoked, so it does not replace unreadable ones.
+  if (newest.file_contents.empty()) RETURN_IF_ERROR(failure);
   if (newest.credentials->get_identity().role == Role::Satellite) {
     // Most of these files are not keys, so an error is expected.
     for (const std::string& path : list_possible_copies(configuration.state_directory)) std::ignore = load_copy(path);
   }
-  if (newest.file_contents.empty()) RETURN_IF_ERROR(failure);
   return newest;
 }
 

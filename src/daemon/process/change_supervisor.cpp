@@ -113,10 +113,6 @@ Result<> ChangeSupervisor::store_missing_overrides(const std::string& state_dire
   if (std::error_code error; overrides_.empty() || !std::filesystem::is_directory(state_directory, error) ||
                              get_posix_file_system().has_path(overrides_path_).value_or(true))
     return {};
-  return store_overrides();
-}
-
-Result<> ChangeSupervisor::store_overrides() const {
   return replace_file(get_posix_file_system(), overrides_path_, as_byte_view(format_overrides(overrides_)))
       .map_error([](const Error& error) {
         return Error{error.code, "the next start loses the values of 'fleet set': " + error.message};
@@ -128,13 +124,9 @@ Result<> ChangeSupervisor::apply_stored_overrides() {
   const Result<bool> has_file = get_posix_file_system().has_path(overrides_path_);
   if (!has_file.value_or(false)) return {};
   ASSIGN_OR_RETURN(SettingOverrides stored, read_text(overrides_path_).and_then(parse_overrides));
-  if (stored != overrides_) {
-    // An adopted directory can have an older file. Only the running values are known to reach the ground.
-    if (has_confirmed_overrides_) return store_overrides();
-    ASSIGN_OR_RETURN(configuration_, load_node_configuration(configuration_.path, driver_, format_overrides(stored)));
-  }
+  if (stored == overrides_) return {};
+  ASSIGN_OR_RETURN(configuration_, load_node_configuration(configuration_.path, driver_, format_overrides(stored)));
   overrides_ = std::move(stored);
-  has_confirmed_overrides_ = true;
   return {};
 }
 
@@ -227,7 +219,6 @@ Result<bool> ChangeSupervisor::confirm_change(std::uint64_t command_id, bool has
   if (change_ && change_->command_id == command_id) {
     if (!change_->deadline || !has_round_trip) return false;
     const Result<> written = replace_file(get_posix_file_system(), change_->path, as_byte_view(change_->contents));
-    if (written && change_->path == overrides_path_) has_confirmed_overrides_ = true;
     if (written) change_.reset();
     if (!written) change_error_ = written.error().message;  // The next copy of the command repeats the write.
     return written.has_value();

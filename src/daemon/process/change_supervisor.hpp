@@ -59,7 +59,6 @@ class ChangeSupervisor {
   Result<> apply_stored_overrides();
   /// Gives an adopted state directory the confirmed overrides that the node is running with.
   Result<> store_missing_overrides(const std::string& state_directory) const;
-  Result<> store_overrides() const;
 
   NodeConfiguration& configuration_;
   std::unique_ptr<Credentials>& credentials_;
@@ -67,7 +66,6 @@ class ChangeSupervisor {
   mutable std::mutex mutex_;  // Guards the members below.
   std::string overrides_path_;
   SettingOverrides overrides_;
-  bool has_confirmed_overrides_ = false;  // This process has loaded or stored overrides.
   Result<> status_;
   std::optional<PendingChange> change_;
   std::string change_error_;  // Of the latest change.

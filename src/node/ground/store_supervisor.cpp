@@ -142,26 +142,16 @@ Result<> StoreSupervisor::check_fleet_knowledge() const {
 
 void StoreSupervisor::cancel_file(const FileKey& key, std::function<void(Result<LedgerRecord>)> callback) {
   if (const Result<> result = check_fleet_knowledge(); !result) return callback(tl::make_unexpected(result.error()));
-  const std::size_t index = combined_store_->get_store_index(key);
-  GuardedStore* const store = stores_[index].store;
   submit_monitored_call(
-      *monitor_, index, poll_time_,
-      [=] { return store->check_creation().and_then([&] { return store->cancel_file({key}); }); }, std::move(callback));
+      *monitor_, combined_store_->get_store_index(key), poll_time_,
+      [this, key] { return combined_store_->cancel_file({key}); }, std::move(callback));
 }
 
 void StoreSupervisor::cancel_product(const FileKey& product, std::function<void(Result<>)> callback) {
   if (const Result<> result = check_fleet_knowledge(); !result) return callback(result);
   submit_monitored_call(
       *monitor_, combined_store_->get_store_index(product), poll_time_,
-      [this, product]() -> Result<> {
-        for (const SupervisedStore& supervised : stores_) {
-          // cancel_product() reports a closed store, and still records the cancellation in the others.
-          const StoreCondition condition = supervised.store->get_condition();
-          if (condition.identity || !condition.fault) RETURN_IF_ERROR(supervised.store->check_creation());
-        }
-        return crossflow::cancel_product(*combined_store_, product);
-      },
-      std::move(callback));
+      [this, product] { return crossflow::cancel_product(*combined_store_, product); }, std::move(callback));
 }
 
 std::vector<StoreReport> StoreSupervisor::get_reports() const {

@@ -162,7 +162,7 @@ auto GuardedStore::open_session(const KnownStores& known, WallTime now) -> Resul
   if (contents.has_history || contents.has_ledger) has_seen_records_ = true;
   if (!contents.has_format && closure_count_ > 0 && (!has_had_link_ || has_seen_records_))
     return make_error(ErrorCode::Conflict, "it holds no delivery store, but this process has used one there");
-  if (const auto name = contents.has_format ? std::nullopt : find_unknown_location(known, UINT64_MAX)) {
+  if (const auto name = contents.has_format ? std::nullopt : find_unknown_location(known)) {
     return make_error(ErrorCode::Conflict,
                       "it holds no delivery store, but {} is in use, and its history is older than this node's "
                       "knowledge. If this store has never existed, run 'crossflow store adopt --create'",
@@ -191,8 +191,7 @@ auto GuardedStore::open_session(const KnownStores& known, WallTime now) -> Resul
   return std::make_shared<StoreSession>(std::move(backend), settings, identity, chain);
 }
 
-std::optional<std::string> GuardedStore::find_unknown_location(const KnownStores& known,
-                                                               std::uint64_t end_time_ms) const {
+std::optional<std::string> GuardedStore::find_unknown_location(const KnownStores& known) const {
   for (std::size_t index = 0; index < all_locations_.size(); ++index) {
     if (index == position_.index) continue;
     const StoreLocation& other = all_locations_[index];
@@ -200,30 +199,11 @@ std::optional<std::string> GuardedStore::find_unknown_location(const KnownStores
       return list_history_directories(*backend);
     });
     // One failed store must not prevent the creation of the others in a new fleet.
-    if (!directories || directories->empty() || directories->front().chain.start_time_ms >= end_time_ms) continue;
+    if (!directories || directories->empty()) continue;
     const auto has_first_chain = [&](const auto& store) { return store.second.contains(directories->front().chain); };
     if (std::ranges::none_of(known, has_first_chain)) return other.name;
   }
   return std::nullopt;
-}
-
-Result<> GuardedStore::check_creation() {
-  if (all_locations_.size() < 2) return {};
-  return call_session([&](StoreSession& session) {
-    return session.get_store().access_records([&](StoreBackend& backend) -> Result<> {
-      const StoreIdentity& identity = session.get_identity();
-      ASSIGN_OR_RETURN(const auto directories, list_history_directories(backend));
-      if (identity.generation > 0 || !directories.empty()) return {};
-      std::unique_lock lock(mutex_);
-      const KnownStores known = known_;
-      lock.unlock();
-      const auto name = find_unknown_location(known, identity.creation_time_ms);
-      if (!name) return {};
-      return make_error(ErrorCode::Unavailable,
-                        "{} is empty and newer than the history of {}, so it may be an unmounted volume's mount point",
-                        location_.name, *name);
-    });
-  });
 }
 
 auto GuardedStore::refresh_session() -> Result<SessionPointer> {

@@ -56,9 +56,6 @@ class GuardedStore final : public DeliveryStore {
 
   /// Opens the store if necessary, and audits a part of it. Call it every few seconds.
   Result<> check_store();
-  /// Fails with Unavailable if the store has no history, and was created beside a used store that this node does not
-  /// know. The creation cannot notice that while the other store is unreadable.
-  Result<> check_creation();
   /// Gives a store with a Conflict fault a new identity, which replaces the fleet's. A location without a store needs
   /// `may_create`. Returns false if the store has no fault.
   Result<bool> adopt_store(bool may_create);
@@ -96,10 +93,9 @@ class GuardedStore final : public DeliveryStore {
   Result<DeliveryStatus> call_for_status(const FileKey& key, const Call& call);
   Result<SessionPointer> acquire_session();
   Error record_failure(const SessionPointer& session, Error error);
-  /// Returns the name of another location whose first history chain began before `end_time_ms` and is absent from
-  /// `known`. That may then lack the store of this location too, which may be an empty mount point.
-  [[nodiscard]] std::optional<std::string> find_unknown_location(const KnownStores& known,
-                                                                 std::uint64_t end_time_ms) const;
+  /// Returns the name of another location whose first history chain is absent from `known`. That may then lack the
+  /// store of this location too, which may be an empty mount point.
+  [[nodiscard]] std::optional<std::string> find_unknown_location(const KnownStores& known) const;
   /// Requires mutex_.
   void end_session();
 
