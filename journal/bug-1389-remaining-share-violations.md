@@ -59,7 +59,20 @@ so the shares of a fleet in its upgrade would be wrong by that factor. It was dr
 **Still open.** Fleet 75 belongs to the first cause. Its mean is 0.815, and 2 of 12 runs miss the promise. Changes outside the mesh made the run of `FleetSampleTest` one of those, with 0.784.
 Halved queues gave a mean of 0.822, and the lower limit on debts 0.814. `FrequentPartitionsOfALossyChainCostNoShare` is now expected to fail, and
 `LossyChainPassesTheOtherChecksAndKeepsItsShareOnAverage` requires the trial's other checks, a mean of 0.8 over eight runs, and 0.75 in each. That is weaker than the promise.
-Fleet 70026 gets 0.779 to 0.839 in 42 runs, and misses the promise in about half; its cause was not traced. `FailingDownlinkCostsNoShare` is expected to fail.
+Fleet 70026 gets 0.779 to 0.839 in 42 runs, and misses the promise in about half. `FailingDownlinkCostsNoShare` is expected to fail.
 Scaled weights broke their property in none of those runs, so `ScalingAllWeightsChangesNoShareBehindAFailingDownlink` must pass.
+
+**Fleet 70026.** In the traced run, a tenant's window lacks 2.3 of its 11.0 MB. About 1.3 MB of that is the end of its backlog. At 41 s, a relay's downlink and its crosslink fail without notice, with
+510 kB of the tenant's last two files. The source has its own downlink from 44.75 s, but the repair timeout starts again then, and the repair leaves at 47.4 s. Meanwhile the same 510 kB count as
+share in every second. Another 0.35 MB is missing from 4 to 7 s, while queues drain in front of a slower downlink. Each prototype had 24 runs:
+
+| Change | Mean share ratio | Runs under 0.8 | Efficiency |
+| --- | --- | --- | --- |
+| None | 0.799 | 13 | 0.928 |
+| A repair timeout without headroom | 0.812 | 5 | 0.927 |
+| With no originals left to send, data from before an outage is repaired at the first report without progress | 0.819 | 6 | 0.924 |
+| That, and planned queues of 0.25 s instead of 0.45 | 0.824 | 3 | 0.925 |
+
+With queries every 200 ms after an outage as well as the early repair, 2 of 8 runs still missed. No prototype keeps the promise in every run, and each costs efficiency, so none was kept.
 
 **Cost.** None.

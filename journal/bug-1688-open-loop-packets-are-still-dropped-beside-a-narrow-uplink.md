@@ -3,9 +3,24 @@
 **Found.** By the fixer of the mesh, a model, who ran the simulator's tests with six other seeds. The test of [bug 1416](bug-1416-open-loop-packets-beside-a-narrow-uplink.md) failed with four of them.
 The worst of 20 consecutive seeds accepts 0.55 of the packets in 40 s, while the test requires 0.8.
 
-**Cause.** Not traced.
+**Cause.** The link alternates between a tunnelled session and open loop. In the four traced runs, the satellite abandoned each new session after 1.2 to 1.4 s, although the return path worked.
+Handshakes continue during open loop, and the next one replaces the station's receiver within about 4 s. The station discards open-loop packets until it has changed back, which takes up to about 2 s
+from each abandonment. The fix of bug 1416 bounds each such gap, but not their number.
 
-**Still open.** No fix was built beyond that of bug 1416.
+**Prototypes,** on the test's 20 seeds:
+
+| Change | Lowest accepted fraction | Runs under 0.8 | Mean accepted packets |
+| --- | --- | --- | --- |
+| None | 0.55 | 6 | 4,440 |
+| The satellite ignores handshakes for 10 s after it abandons a session | 0.90 | 0 | 5,242 |
+| The same for 30 s | 0.89 | 0 | 5,425 |
+| The satellite starts no open loop in a tunnelled session's first 4 s | 0.998 | 0 | 5,749 |
+
+The last one sets `key_retry_time` in `Link::State::start_session`. In its traced run, the first session then lasts, and no open loop is needed. So the test of bug 1416 would need another scenario to
+reach the takeover. If a return path fails just after a handshake, open loop would start up to 4 s later. [Bug 1687](bug-1687-small-share-beside-a-large-minimum-rate.md) lists the regression tests that
+it passed. It was not run with real processes.
+
+**Still open.** No prototype was merged, because the mesh's behavior was frozen for the final measurements.
 
 **Cost.** None.
 
