@@ -91,10 +91,7 @@ def test_restored_bucket_gives_no_receipt_for_an_absent_file(fleet: LocalFleet, 
     wait_for_receipt(fleet, "again")
 
 
-@pytest.mark.parametrize("content", [
-    "sc",
-    pytest.param("xxxxx", marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the size counts")),
-])
+@pytest.mark.parametrize("content", ["sc", "xxxxx"])
 def test_restored_bucket_gives_no_receipt_for_a_damaged_object(fleet: LocalFleet, minio: MinioServer,
                                                                content: str) -> None:
     fleet.start_nodes()

@@ -45,7 +45,9 @@ Result<bool> is_acknowledgeable(DeliveryStore& store, const LedgerRecord& record
     if (!is_marked && size == record.release->size) return {};
     ASSIGN_OR_RETURN(const std::string copy_id, backend.read_copy_id());
     if (copy_id.empty()) return {};
-    ASSIGN_OR_RETURN(const Publication publication, backend.finish_publication({attempt, &*record.release}));
+    CommittedAttempt committed_attempt{attempt, &*record.release};
+    committed_attempt.may_download_content = false;
+    ASSIGN_OR_RETURN(const Publication publication, backend.finish_publication(committed_attempt));
     is_published = publication.state == PublicationState::Complete;
     return {};
   }));

@@ -51,6 +51,7 @@ inline std::string get_progress_key(const Attempt& attempt, std::string_view nam
 struct CommittedAttempt : Attempt {
   const ReleaseInfo* release = nullptr;
   ChangeTime verified_change_time = 0;  ///< Of the staged file, from before this process read it back.
+  bool may_download_content = true;     ///< If false, a restored S3 object that is not verified counts as absent.
 };
 
 enum class PublicationState : std::uint8_t {

@@ -36,6 +36,7 @@ Result<std::optional<BucketOrigin::Copy>> BucketOrigin::find_copy() {
   };
   ASSIGN_OR_RETURN(const S3Response original_time, fetch_or_create_record(kOriginTimeKey, make_time_text));
   if (is_original_store(origin, original_time)) return std::nullopt;
+  is_known_copy_ = true;
   ASSIGN_OR_RETURN(const S3Response first_use, fetch_or_create_record("copies/" + id, make_empty_text));
   const std::lock_guard lock(mutex_);
   if (!last_copy_ || last_copy_->id != id) last_copy_time_ = TimePoint::clock::now();

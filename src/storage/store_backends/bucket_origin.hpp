@@ -7,6 +7,7 @@
 //   ledger/TENANT/.FILE_ID.ATTEMPT_ID.copy   the ID of the copy, for a record whose times may not follow its first use
 #pragma once
 
+#include <atomic>
 #include <mutex>
 
 #include "storage/s3/s3_client.hpp"
@@ -26,6 +27,8 @@ class BucketOrigin {
 
   /// Returns nullopt for the original store.
   Result<std::optional<Copy>> find_copy();
+  /// Sends no request. Returns whether find_copy(), which each store session calls as it opens, has seen a copy.
+  [[nodiscard]] bool is_known_copy() const { return is_known_copy_; }
   /// Returns whether the ledger record of `attempt` was committed in this copy of the store.
   Result<bool> is_original_record(const CommittedAttempt& attempt);
   /// Call it for `attempts` that this process has just committed. Without its proof, a record only needs an operator's
@@ -44,6 +47,7 @@ class BucketOrigin {
 
   StoreBackend& backend_;
   S3Client& client_;
+  std::atomic<bool> is_known_copy_ = false;
   std::mutex mutex_;
   std::optional<Copy> last_copy_;  ///< The latest copy that find_copy() has found.
   TimePoint last_copy_time_;       ///< When it first found that copy.

@@ -3,10 +3,13 @@
 #include "storage/store_backends/s3_backend.hpp"
 
 #include <functional>
+#include <map>
+#include <mutex>
 #include <pugixml.hpp>
 #include <sstream>
 
 #include "crypto/sha256.hpp"
+#include "storage/file_system/file_hash.hpp"
 #include "storage/release_protocol/unresolved_markers.hpp"
 #include "storage/s3/s3_multipart.hpp"
 #include "storage/s3/s3_object.hpp"
@@ -17,6 +20,7 @@ namespace {
 
 constexpr std::string_view kObjectArea = "objects";
 constexpr std::size_t kMaxDeletedKeyCount = 1000;
+constexpr std::size_t kMaxCachedDigestCount = 10'000;
 
 /// Lists are requested with encoding-type=url, because XML cannot hold every character of a key.
 std::string get_listed_key(pugi::xml_node page, const char* text) {
@@ -310,8 +314,8 @@ class S3Backend final : public StoreBackend {
   Result<PublicationState> infer_state(const CommittedAttempt& attempt) {
     const auto response = client_.send_request({.method = "HEAD", .key = get_object_key(attempt)});
     if (!response && response.error().code != ErrorCode::NotFound) return tl::make_unexpected(response.error());
-    // A restore can leave a truncated object, which proves as little as an absent one.
-    const bool has_object = response && response->content_length == attempt.release->size;
+    // A restore can leave a damaged object, which proves as little as an absent one.
+    ASSIGN_OR_RETURN(const bool has_object, response ? is_intact_object(attempt, *response) : false);
     ASSIGN_OR_RETURN(const auto marker, has_object ? read_unresolved_marker(*this, attempt) : std::nullopt);
     if (has_object && !marker) return PublicationState::Complete;
     ASSIGN_OR_RETURN(const auto resolution, read_record(get_resolution_key(attempt)));
@@ -324,6 +328,26 @@ class S3Backend final : public StoreBackend {
     ASSIGN_OR_RETURN(const bool is_proved,
                      resolution == kPublishedResolution ? true : origin_.is_original_record(attempt));
     return is_proved ? PublicationState::Complete : PublicationState::Unknown;
+  }
+
+  /// `head` is the reply to a HEAD of the object. Only an object from a backup is hashed, once for each version.
+  Result<bool> is_intact_object(const CommittedAttempt& attempt, const S3Response& head) {
+    if (head.content_length != attempt.release->size) return false;
+    // If is_original_record() fails, as it can in a full store, the hash decides.
+    if (!origin_.is_known_copy() || origin_.is_original_record(attempt).value_or(false)) return true;
+    const std::string key = get_object_key(attempt);
+    const std::string version = fmt::format("{} {} {}", key, head.modification_time_s, head.entity_tag);
+    std::unique_lock lock(digest_mutex_);
+    if (const auto position = digests_.find(version); position != digests_.end())
+      return position->second == attempt.release->sha256;
+    lock.unlock();
+    if (!attempt.may_download_content) return false;
+    ASSIGN_OR_RETURN(const Digest digest,
+                     compute_file_sha256(*open_s3_object(client_, key, head.content_length), 0, head.content_length));
+    lock.lock();
+    if (digests_.size() >= kMaxCachedDigestCount) digests_.clear();
+    digests_.emplace(version, digest);
+    return digest == attempt.release->sha256;
   }
 
   /// Returns a PUT with the settings' encryption and retention.
@@ -434,6 +458,8 @@ class S3Backend final : public StoreBackend {
 
   S3Client client_;
   BucketOrigin origin_{*this, client_};
+  std::mutex digest_mutex_;
+  std::map<std::string, Digest> digests_;  ///< Of restored objects, by key, Last-Modified and ETag.
 };
 
 }  // namespace
