@@ -17,10 +17,11 @@ from each abandonment. The fix of bug 1416 bounds each such gap, but not their n
 | The satellite starts no open loop in a tunnelled session's first 4 s | 0.998 | 0 | 5,749 |
 
 The last one sets `key_retry_time` in `Link::State::start_session`. In its traced run, the first session then lasts, and no open loop is needed. So the test of bug 1416 would need another scenario to
-reach the takeover. If a return path fails just after a handshake, open loop would start up to 4 s later. [Bug 1687](bug-1687-small-share-beside-a-large-minimum-rate.md) lists the regression tests that
-it passed. It was not run with real processes.
+reach the takeover. If a return path fails just after a handshake, open loop would start up to 4 s later. With it and the change of [bug 1687](bug-1687-small-share-beside-a-large-minimum-rate.md), no passing test of
+the link, the controller, the simulator or the fleet trials failed. It was not run with real processes.
 
-**Still open.** No prototype was merged, because the mesh's behavior was frozen for the final measurements.
+**Still open.** The last prototype is not merged, for two reasons. It delays open loop by up to 4 s after each handshake, which a pass whose return path fails then loses.
+And the test of bug 1416 would then cover nothing, because it no longer reaches the takeover. The two other prototypes still lose a tenth of the packets, and ran only on these 20 seeds.
 
 **Cost.** None.
 
