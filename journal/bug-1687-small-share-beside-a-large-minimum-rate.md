@@ -8,11 +8,22 @@ Counting from seed 1, the 33rd run is the first to miss promise 4, with 0.69. Of
 link's estimate was about 1,172. They granted the small tenant 34 kB/s. The queue's feedback did use the other 29 kB/s, but divided them by target rate, so the large tenant got nearly all.
 
 **Prototype.** `NeighborTable::update_capacity` also reports an error of over 1% that has lasted for 3 s. None of the 300 runs then missed the promise; the worst got 0.86.
-Fleet 90127 of [bug 1389](bug-1389-remaining-share-violations.md) kept it in all six runs of its test too. Together with the prototype of bug 1688, the tests of the link, the controller, the
-simulator and the fleet trials passed, except for three expected failures that no longer failed. On 51 unseen fleets of up to nine satellites, the mean share ratio (0.926) and efficiency (0.953) were
-the same, as were the two violations. The additional reports were not counted, and neither larger unseen fleets nor real processes were run.
+Fleet 90127 of [bug 1389](bug-1389-remaining-share-violations.md) improves, but is not cured: 3 of 24 runs miss the promise instead of 9 of 12, and the mean is 0.809 instead of 0.778.
+No passing test of the link, the controller, the simulator or the fleet trials fails with it. It was not run with real processes.
 
-**Still open.** The prototype was not merged, because the mesh's behavior was frozen for the final measurements.
+Each cell has the figure without the change, and then with it. The fleets are the unseen seeds 130001 to 130383 with up to 60 satellites. The other rows use `--scale 0.02`, and compare with 33cb766.
+
+| Runs | Mean of the worst share ratio | Violations of promise 4 | Efficiency | `control_fraction` |
+| --- | --- | --- | --- | --- |
+| 324 random fleets | 0.9234, 0.9234 | 7, 7 | 0.9537, 0.9536 | 3.50%, 3.51% |
+| Eight scenarios of 150 satellites, seeds 71 and 72 | 0.871, 0.871 | 1, 1 | 0.9375, 0.9376 | 2.83%, 2.91% |
+| `saturated`, 600 satellites, seed 71 | 0.880, 0.863 | 0, 0 | 0.9481, 0.9478 | 6.34%, 6.63% |
+| `degraded`, 600 satellites, seed 71 | 0.893, 0.892 | 0, 0 | 0.9475, 0.9476 | 6.64%, 6.92% |
+
+The standard error of the share's difference is 0.0005 in the first row, and 0.004 in the second. There, single runs differ by up to 0.024 in both directions, so the fall of `saturated` may be noise.
+The control traffic's rise is not: it shows in 14 of those 16 runs.
+
+**Still open.** The prototype is not merged. It raises the control traffic of every large fleet, by 3% with 150 satellites and by 4 to 5% with 600, and improved no unseen workload.
 
 **Cost.** None.
 
