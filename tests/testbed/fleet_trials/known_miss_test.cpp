@@ -61,8 +61,8 @@ TEST(KnownMissTest, LossyChainPassesTheOtherChecksAndKeepsItsShareOnAverage) {
   EXPECT_GE(ratio_sum / kRunCount, 0.8);
 }
 
-// A share is the difference of two capacities, so errors of 2% halve it.
-TEST(KnownMissTest, ShareBetweenTwoSimilarCapacitiesIsMet) { expect_missed_share(90127); }
+// A share is the difference of two capacities, so errors of 2% halve it. About one run in ten misses the promise.
+TEST(KnownMissTest, ShareBetweenTwoSimilarCapacitiesIsMet) { expect_missed_share(90127, 5 * kMaxRunCount); }
 
 // A share falls, and the debt of the old one is repaid from the new one.
 TEST(KnownMissTest, DebtOfAnEarlierShareCostsNoLaterShare) { expect_missed_share(80151); }

@@ -1,6 +1,4 @@
 // The allocation in whole simulated fleets, on workloads at the edges of its design.
-#include <gtest/gtest-spi.h>
-
 #include "tests/testbed/simulator/test_scenario.hpp"
 
 namespace crossflow {
@@ -72,19 +70,24 @@ TEST(AllocationTest, AMinimumRateCountsUdpPayload) {
   expect_scores(scenario, 0.945, 0.85);
 }
 
-TEST(AllocationTest, SmallShareBesideALargeMinimumRateIsMetInEveryRun) {
+constexpr int kSeedsPerTest = 30;
+
+/// The parameter is the first of kSeedsPerTest consecutive seeds.
+class MinimumRateSeedsTest : public testing::TestWithParam<int> {};
+
+TEST_P(MinimumRateSeedsTest, SmallShareBesideALargeMinimumRateIsMetInEveryRun) {
   TestScenario scenario = make_chain_scenario(make_link(10_mbps));
   for (const char* tenant : {"alpha", "beta"}) scenario.add_file(1, 100'000'000, 0, tenant);
   scenario.policy["alpha"].fleet_terms.min_rate = 9_mbps;
   scenario.duration_s = 62;
   scenario.must_drain = false;
-  double ratio = 1;
-  for (scenario.seed = 1; scenario.seed <= 300 && ratio >= 0.8; ++scenario.seed)
-    ratio = run_without_payload(scenario).scores.worst_window.value().ratio;
-  RecordProperty("run_count", std::to_string(scenario.seed - 1));
-  RecordProperty("ratio", std::to_string(ratio));
-  EXPECT_NONFATAL_FAILURE(EXPECT_GE(ratio, 0.8), "ratio");
+  scenario.seed = static_cast<std::uint64_t>(GetParam());
+  for (int run = 0; run < kSeedsPerTest; ++run, ++scenario.seed)
+    EXPECT_GE(run_without_payload(scenario).scores.worst_window.value().ratio, 0.8) << "seed " << scenario.seed;
 }
+
+INSTANTIATE_TEST_SUITE_P(FirstSeeds, MinimumRateSeedsTest, testing::Range(1, 301, kSeedsPerTest),
+                         testing::PrintToStringParamName());
 
 TEST(AllocationTest, ATenantsWeightIsSplitBetweenUnconnectedSatellites) {
   TestScenario scenario(3, 3, 2);
