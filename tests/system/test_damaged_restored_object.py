@@ -1,14 +1,35 @@
 """An S3 store that is restored from a backup with a damaged object of the right size."""
 
 import subprocess
+import threading
+import time
+from collections.abc import Iterator
+from http.server import ThreadingHTTPServer
+
+import pytest
 
 from local_fleet import BINARY, TENANT, LocalFleet, wait_until
 from minio_server import BUCKET, MinioServer
-from test_bucket_restore import list_keys, minio, remove_keys, rewrite_keys
+from test_bucket_restore import list_keys, minio, remove_keys, resolve_file, rewrite_keys
 from test_store_identity import send_file, wait_for_receipt
 from test_store_restore import assert_unresolved
+from test_tenant_delivery import ProxyHandler
 
 __all__ = ["minio"]
+
+
+class StoreProxyHandler(ProxyHandler):
+    optional_headers = "Last-Modified", "Content-Range", "x-amz-request-id"
+
+
+@pytest.fixture
+def store_proxy(fleet: LocalFleet, minio: MinioServer) -> Iterator[ThreadingHTTPServer]:
+    with ThreadingHTTPServer(("127.0.0.1", 0), StoreProxyHandler) as server:
+        server.minio, server.select_error = minio, lambda request: None
+        fleet.nodes["ground"].environment["AWS_ENDPOINT_URL_S3"] = f"http://127.0.0.1:{server.server_port}"
+        threading.Thread(target=server.serve_forever, args=[0.01]).start()
+        yield server
+        server.shutdown()
 
 
 def replace_object(minio: MinioServer, key: str, content: str) -> None:
@@ -23,12 +44,12 @@ def restore_damaged_object(fleet: LocalFleet, minio: MinioServer) -> str:
     rewrite_keys(minio)
     [key] = list_keys(minio, "objects")
     replace_object(minio, key, "xxxxx")
-    fleet.start_nodes()
     return key
 
 
 def test_repaired_object_gets_a_receipt(fleet: LocalFleet, minio: MinioServer) -> None:
     key = restore_damaged_object(fleet, minio)
+    fleet.start_nodes()
     assert_unresolved(fleet, "scene")
     replace_object(minio, key, "scene")
     wait_for_receipt(fleet, "scene")
@@ -36,6 +57,7 @@ def test_repaired_object_gets_a_receipt(fleet: LocalFleet, minio: MinioServer) -
 
 def test_status_does_not_verify_a_repaired_object(fleet: LocalFleet, minio: MinioServer) -> None:
     key = restore_damaged_object(fleet, minio)
+    fleet.start_nodes()
     assert_unresolved(fleet, "scene")
     for node in fleet.nodes.values():
         node.stop()
@@ -48,3 +70,82 @@ def test_status_does_not_verify_a_repaired_object(fleet: LocalFleet, minio: Mini
     assert result.returncode in (0, 5), result.stderr
     # A successful verification removes the marker.
     assert any(key.endswith(".scene.unresolved") for key in list_keys(minio, "ledger"))
+
+
+def test_unreadable_origin_gives_no_receipt_for_a_damaged_object(fleet: LocalFleet, minio: MinioServer,
+                                                                 store_proxy: ThreadingHTTPServer) -> None:
+    key, source = restore_damaged_object(fleet, minio), fleet.nodes["source"]
+    send_file(fleet, "scene")
+    downloaded = threading.Event()
+
+    def refuse_origin(request: ProxyHandler) -> tuple[int, str] | None:
+        if request.command == "GET" and request.path.endswith(key):
+            downloaded.set()
+        return (403, "AccessDenied") if request.path.endswith("/origin") else None
+
+    def is_acknowledged() -> bool:
+        return source.send_request("GET", f"/v1/transfers/{TENANT}/scene").json["state"] == "acknowledged"
+
+    store_proxy.select_error = refuse_origin
+    fleet.start_nodes()
+    wait_until(lambda: downloaded.is_set() or is_acknowledged())
+    assert not is_acknowledged()
+    store_proxy.select_error = lambda request: None
+    assert_unresolved(fleet, "scene")
+
+
+def test_repeated_queries_download_a_restored_object_once(fleet: LocalFleet, minio: MinioServer,
+                                                          store_proxy: ThreadingHTTPServer) -> None:
+    key = restore_damaged_object(fleet, minio)
+    replace_object(minio, key, "scene")
+    downloads = []
+
+    def delay_download(request: ProxyHandler) -> None:
+        if request.command == "GET" and request.path.endswith(key):
+            downloads.append(request.path)
+            time.sleep(4)  # The satellite repeats its query meanwhile.
+
+    store_proxy.select_error = delay_download
+    fleet.start_nodes()
+    send_file(fleet, "scene", "--wait")
+    assert len(downloads) == 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the download's error precedes the resolution")
+def test_unreadable_restored_object_can_be_resolved_as_lost(fleet: LocalFleet, minio: MinioServer,
+                                                            store_proxy: ThreadingHTTPServer) -> None:
+    key, refused = restore_damaged_object(fleet, minio), threading.Event()
+
+    def refuse_download(request: ProxyHandler) -> tuple[int, str] | None:
+        if request.command != "GET" or not request.path.endswith(key):
+            return None
+        refused.set()
+        return 403, "InvalidObjectState"
+
+    store_proxy.select_error = refuse_download
+    fleet.start_nodes()
+    send_file(fleet, "scene")
+    wait_until(refused.is_set)
+    resolve_file(fleet, "scene", "lost")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the node joins the thread that hashes the object")
+def test_ground_node_stops_during_the_hash_of_a_restored_object(fleet: LocalFleet, minio: MinioServer,
+                                                                store_proxy: ThreadingHTTPServer) -> None:
+    key, started, resumed = restore_damaged_object(fleet, minio), threading.Event(), threading.Event()
+
+    def pause_download(request: ProxyHandler) -> None:
+        if request.command == "GET" and request.path.endswith(key):
+            started.set()
+            resumed.wait()
+
+    store_proxy.select_error = pause_download
+    try:
+        fleet.start_nodes()
+        send_file(fleet, "scene")
+        wait_until(started.is_set)
+        process = fleet.nodes["ground"].process
+        process.terminate()
+        wait_until(lambda: process.poll() is not None, 3)
+    finally:
+        resumed.set()

@@ -383,6 +383,7 @@ class ProxyHandler(BaseHTTPRequestHandler):
     """Forwards to MinIO, unless server.select_error() returns a status and an error code."""
 
     protocol_version = "HTTP/1.1"
+    optional_headers = ()
 
     def do_GET(self):
         body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
@@ -397,6 +398,8 @@ class ProxyHandler(BaseHTTPRequestHandler):
         self.send_response_only(status)
         self.send_header("Content-Length", headers["Content-Length"] or len(reply))
         self.send_header("ETag", headers.get("ETag", ""))
+        for name in filter(headers.get, self.optional_headers):
+            self.send_header(name, headers[name])
         self.end_headers()
         self.wfile.write(b"" if self.command == "HEAD" else reply)
 

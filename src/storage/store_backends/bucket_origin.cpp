@@ -25,6 +25,8 @@ std::int64_t get_release_time_s(const CommittedAttempt& attempt) {
 }  // namespace
 
 Result<std::optional<BucketOrigin::Copy>> BucketOrigin::find_copy() {
+  Verdict unchecked = Verdict::Unchecked;
+  verdict_.compare_exchange_strong(unchecked, Verdict::PossibleCopy);
   const auto make_empty_text = [] { return std::string(); };
   ASSIGN_OR_RETURN(const S3Response origin, fetch_or_create_record(kOriginKey, make_empty_text));
   const std::string id = std::to_string(origin.modification_time_s);
@@ -35,8 +37,9 @@ Result<std::optional<BucketOrigin::Copy>> BucketOrigin::find_copy() {
     return has_chain_before_format(names, format.modification_time_s * 1000) ? kCopyText : id;
   };
   ASSIGN_OR_RETURN(const S3Response original_time, fetch_or_create_record(kOriginTimeKey, make_time_text));
-  if (is_original_store(origin, original_time)) return std::nullopt;
-  is_known_copy_ = true;
+  const bool is_original = is_original_store(origin, original_time);
+  verdict_ = is_original ? Verdict::Original : Verdict::PossibleCopy;
+  if (is_original) return std::nullopt;
   ASSIGN_OR_RETURN(const S3Response first_use, fetch_or_create_record("copies/" + id, make_empty_text));
   const std::lock_guard lock(mutex_);
   if (!last_copy_ || last_copy_->id != id) last_copy_time_ = TimePoint::clock::now();

@@ -27,8 +27,9 @@ class BucketOrigin {
 
   /// Returns nullopt for the original store.
   Result<std::optional<Copy>> find_copy();
-  /// Sends no request. Returns whether find_copy(), which each store session calls as it opens, has seen a copy.
-  [[nodiscard]] bool is_known_copy() const { return is_known_copy_; }
+  /// Sends no request. Returns whether find_copy(), which each store session calls as it opens, has seen a copy or
+  /// has only failed.
+  [[nodiscard]] bool may_be_copy() const { return verdict_ == Verdict::PossibleCopy; }
   /// Returns whether the ledger record of `attempt` was committed in this copy of the store.
   Result<bool> is_original_record(const CommittedAttempt& attempt);
   /// Call it for `attempts` that this process has just committed. Without its proof, a record only needs an operator's
@@ -47,7 +48,8 @@ class BucketOrigin {
 
   StoreBackend& backend_;
   S3Client& client_;
-  std::atomic<bool> is_known_copy_ = false;
+  enum class Verdict : std::uint8_t { Unchecked, PossibleCopy, Original };
+  std::atomic<Verdict> verdict_ = Verdict::Unchecked;
   std::mutex mutex_;
   std::optional<Copy> last_copy_;  ///< The latest copy that find_copy() has found.
   TimePoint last_copy_time_;       ///< When it first found that copy.

@@ -2,10 +2,12 @@
 // release. The staging entry is an empty record that lets a collector find the object and its upload.
 #include "storage/store_backends/s3_backend.hpp"
 
+#include <condition_variable>
 #include <functional>
 #include <map>
 #include <mutex>
 #include <pugixml.hpp>
+#include <set>
 #include <sstream>
 
 #include "crypto/sha256.hpp"
@@ -334,20 +336,25 @@ class S3Backend final : public StoreBackend {
   Result<bool> is_intact_object(const CommittedAttempt& attempt, const S3Response& head) {
     if (head.content_length != attempt.release->size) return false;
     // If is_original_record() fails, as it can in a full store, the hash decides.
-    if (!origin_.is_known_copy() || origin_.is_original_record(attempt).value_or(false)) return true;
+    if (!origin_.may_be_copy() || origin_.is_original_record(attempt).value_or(false)) return true;
     const std::string key = get_object_key(attempt);
     const std::string version = fmt::format("{} {} {}", key, head.modification_time_s, head.entity_tag);
     std::unique_lock lock(digest_mutex_);
+    if (attempt.may_download_content) hash_completion_.wait(lock, [&] { return !hashed_versions_.contains(version); });
     if (const auto position = digests_.find(version); position != digests_.end())
       return position->second == attempt.release->sha256;
-    lock.unlock();
     if (!attempt.may_download_content) return false;
-    ASSIGN_OR_RETURN(const Digest digest,
-                     compute_file_sha256(*open_s3_object(client_, key, head.content_length), 0, head.content_length));
+    hashed_versions_.insert(version);
+    lock.unlock();
+    const Result<Digest> digest =
+        compute_file_sha256(*open_s3_object(client_, key, head.content_length), 0, head.content_length);
     lock.lock();
+    hashed_versions_.erase(version);
+    hash_completion_.notify_all();
+    RETURN_IF_ERROR(digest);
     if (digests_.size() >= kMaxCachedDigestCount) digests_.clear();
-    digests_.emplace(version, digest);
-    return digest == attempt.release->sha256;
+    digests_.emplace(version, *digest);
+    return *digest == attempt.release->sha256;
   }
 
   /// Returns a PUT with the settings' encryption and retention.
@@ -460,6 +467,8 @@ class S3Backend final : public StoreBackend {
   BucketOrigin origin_{*this, client_};
   std::mutex digest_mutex_;
   std::map<std::string, Digest> digests_;  ///< Of restored objects, by key, Last-Modified and ETag.
+  std::set<std::string> hashed_versions_;  ///< Those whose hash is being computed.
+  std::condition_variable hash_completion_;
 };
 
 }  // namespace
