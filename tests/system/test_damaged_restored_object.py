@@ -111,6 +111,36 @@ def test_repeated_queries_download_a_restored_object_once(fleet: LocalFleet, min
     assert len(downloads) == 1
 
 
+# Not strict: on a busy machine, no second query may arrive in time.
+@pytest.mark.xfail(strict=False, raises=AssertionError, reason="each waiting query repeats the download")
+def test_waiting_queries_repeat_no_failed_download(fleet: LocalFleet, minio: MinioServer,
+                                                   store_proxy: ThreadingHTTPServer) -> None:
+    key, started, resumed = restore_damaged_object(fleet, minio), threading.Event(), threading.Event()
+    downloads = []
+
+    def fail_download(request: ProxyHandler) -> tuple[int, str] | None:
+        if request.command != "GET" or not request.path.endswith(key):
+            return None
+        downloads.append(request.path)
+        started.set()
+        resumed.wait()
+        return 403, "AccessDenied"
+
+    store_proxy.select_error = fail_download
+    try:
+        fleet.start_nodes()
+        send_file(fleet, "scene")
+        wait_until(started.is_set)
+        time.sleep(4)  # The satellite repeats its query meanwhile.
+        fleet.nodes["source"].stop()
+        fleet.nodes["ground"].process.terminate()
+        time.sleep(2)  # The queries that are under way arrive.
+    finally:
+        resumed.set()
+    fleet.nodes["ground"].stop()
+    assert len(downloads) == 1
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the download's error precedes the resolution")
 def test_unreadable_restored_object_can_be_resolved_as_lost(fleet: LocalFleet, minio: MinioServer,
                                                             store_proxy: ThreadingHTTPServer) -> None:
