@@ -285,7 +285,7 @@ paths:
       operationId: getPolicyDocuments
       summary: Get the signed settings and revocations.
       responses:
-        "200": { description: A DocumentList (src/fleet_channel/fleet.proto)., content: { application/x-protobuf: {} } }
+        "200": { description: A DocumentList (src/fleet/channel/fleet.proto)., content: { application/x-protobuf: {} } }
         default: { $ref: "#/components/responses/Error" }
     post:
       operationId: publishPolicyDocuments
@@ -476,7 +476,7 @@ paths:
       operationId: submitCommands
       summary: Store signed commands durably on a ground node, all or none. Repeating a request changes nothing.
       requestBody:
-        description: A DocumentList of at most 8 MiB. Each document holds a Command (src/commands/commands.proto).
+        description: A DocumentList of at most 8 MiB. Each document holds a Command (src/fleet/commands/commands.proto).
         content: { application/x-protobuf: {} }
       responses: *command_list_responses
   /v1/fleet/commands/{id}:

@@ -6,30 +6,30 @@ from pathlib import Path
 import pytest
 
 FLIGHT_LAYERS = [
-    "base",
-    "bargaining coding crypto storage/naming text wire",
-    "allocation fleet_channel link storage/file_system tenant_access transfer/format",
-    "control forwarding storage/spool",
-    "fleet_documents storage/spool_format_1 transfer/source",
-    "commands fleet_agent",
+    "base/core",
+    "mesh/bargaining base/coding base/crypto base/naming base/text base/wire",
+    "mesh/allocation fleet/channel mesh/link base/file_system api/tenant_access transfer/format",
+    "mesh/control mesh/forwarding satellite/spool",
+    "fleet/documents migration/spool_format_1 transfer/source",
+    "fleet/commands fleet/agent",
     "node/common",
-    "api node/satellite",
-    "client daemon/runtime telemetry",
-    "daemon/http daemon/udp daemon/watch",
+    "api/common node/satellite",
+    "api/client daemon/runtime fleet/telemetry",
+    "daemon/http daemon/udp satellite/watch",
     "daemon/configuration",
     "daemon/process",
-    "cli/common daemon/satellite",
+    "cli/common satellite/service",
     "cli/flight",
 ]
 GROUND_LAYERS = [
-    "authority contact_plan pages/common storage/s3",
-    "storage/store",
-    "storage/release_protocol",
-    "storage/store_backends",
-    "storage/rollback_detection",
-    "inventory operations publishing releases transfer/ground",
-    "node/ground pages/operations",
-    "cli/ground daemon/ground",
+    "fleet/authority fleet/contact_plan fleet/pages/common ground/s3",
+    "ground/store",
+    "ground/ledger/release_protocol",
+    "ground/ledger/store_backends",
+    "ground/ledger/rollback_detection",
+    "fleet/inventory fleet/operations fleet/publishing ground/releases transfer/ground",
+    "node/ground fleet/pages/operations",
+    "cli/ground ground/service",
 ]
 TESTBED_LAYERS = [
     "testbed/link_model testbed/random_trials testbed/simulated_credentials testbed/simulated_disk",
@@ -40,7 +40,7 @@ TESTBED_LAYERS = [
     "testbed/fault_trials testbed/fleet_trials",
     "cli/testbed",
 ]
-LAYERS = [*FLIGHT_LAYERS, *GROUND_LAYERS, *TESTBED_LAYERS, "executables"]
+LAYERS = [*FLIGHT_LAYERS, *GROUND_LAYERS, *TESTBED_LAYERS, "cli/executables"]
 LAYER_INDICES = {Path(module): index for index, layer in enumerate(LAYERS) for module in layer.split()}
 
 
@@ -66,15 +66,15 @@ def test_includes_point_to_lower_layers() -> None:
 @pytest.mark.parametrize(
     "module, header, expected",
     [
-        ("link", "node/common/node.hpp", "link/sample.cpp includes node/common/node.hpp"),
-        ("coding", "wire/symbol.hpp", "coding/sample.cpp includes wire/symbol.hpp"),
-        ("link", "../node/common/node.hpp", "link/sample.cpp includes ../node/common/node.hpp"),
-        ("cli/flight", "storage/s3/s3_client.hpp", "cli/flight/sample.cpp includes storage/s3/s3_client.hpp"),
+        ("mesh/link", "node/common/node.hpp", "mesh/link/sample.cpp includes node/common/node.hpp"),
+        ("base/coding", "base/wire/symbol.hpp", "base/coding/sample.cpp includes base/wire/symbol.hpp"),
+        ("mesh/link", "../node/common/node.hpp", "mesh/link/sample.cpp includes ../node/common/node.hpp"),
+        ("cli/flight", "ground/s3/s3_client.hpp", "cli/flight/sample.cpp includes ground/s3/s3_client.hpp"),
         ("cli/ground", "testbed/link_model/model.hpp", "cli/ground/sample.cpp includes testbed/link_model/model.hpp"),
-        ("unlisted", "base/time.hpp", "unlisted is not in LAYERS"),
+        ("unlisted", "base/core/time.hpp", "unlisted is not in LAYERS"),
     ],
 )
 def test_violation_is_reported(tmp_path: Path, module: str, header: str, expected: str) -> None:
     (tmp_path / module).mkdir(parents=True)
-    (tmp_path / module / "sample.cpp").write_text(f'#include "base/error.hpp"\n#include "{header}"\n')
+    (tmp_path / module / "sample.cpp").write_text(f'#include "base/core/error.hpp"\n#include "{header}"\n')
     assert find_violations(tmp_path) == [expected]

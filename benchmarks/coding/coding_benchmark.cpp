@@ -4,9 +4,9 @@
 #include <algorithm>
 #include <cstring>
 
-#include "base/random.hpp"
-#include "coding/decoder.hpp"
-#include "coding/encoder.hpp"
+#include "base/coding/decoder.hpp"
+#include "base/coding/encoder.hpp"
+#include "base/core/random.hpp"
 
 namespace crossflow {
 namespace {

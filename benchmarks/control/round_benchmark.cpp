@@ -1,8 +1,8 @@
 // The CPU time of one round on a saturated torus, with 15 satellites for each downlink and 20 for each tenant.
 #include <benchmark/benchmark.h>
 
-#include "allocation/round_solver.hpp"
-#include "base/random.hpp"
+#include "base/core/random.hpp"
+#include "mesh/allocation/round_solver.hpp"
 
 namespace crossflow {
 namespace {

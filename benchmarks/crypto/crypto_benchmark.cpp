@@ -1,7 +1,7 @@
 #include <benchmark/benchmark.h>
 
-#include "authority/certificate_authority.hpp"
-#include "crypto/sha256.hpp"
+#include "base/crypto/sha256.hpp"
+#include "fleet/authority/certificate_authority.hpp"
 
 namespace crossflow {
 namespace {

@@ -4,8 +4,8 @@
 
 #include <nlohmann/json.hpp>
 
-#include "operations/fleet_text.hpp"
-#include "operations/operations_json.hpp"
+#include "fleet/operations/fleet_text.hpp"
+#include "fleet/operations/operations_json.hpp"
 #include "testbed/virtual_fleet/operated_fleet.hpp"
 
 namespace crossflow {

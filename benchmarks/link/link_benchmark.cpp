@@ -4,7 +4,7 @@
 #include <ctime>
 
 #include "testbed/baselines/baselines.hpp"
-#include "tests/link/relay_chain.hpp"
+#include "tests/mesh/link/relay_chain.hpp"
 
 namespace crossflow {
 namespace {

@@ -3,9 +3,9 @@
 
 #include <deque>
 
-#include "base/random.hpp"
+#include "base/core/random.hpp"
 #include "daemon/runtime/network.hpp"
-#include "link/packet_offload.hpp"
+#include "mesh/link/packet_offload.hpp"
 
 namespace crossflow {
 

@@ -9,15 +9,15 @@
 #include <csignal>
 #include <ctime>
 
+#include "base/file_system/file_system.hpp"
 #include "daemon/runtime/clock.hpp"
 #include "daemon/runtime/event_loop.hpp"
 #include "daemon/runtime/resource_limits.hpp"
 #include "daemon/runtime/worker_pool.hpp"
 #include "daemon/udp/udp_network.hpp"
-#include "forwarding/routed_message.hpp"
 #include "impaired_network.hpp"
+#include "mesh/forwarding/routed_message.hpp"
 #include "node/common/port_set.hpp"
-#include "storage/file_system/file_system.hpp"
 #include "testbed/simulated_credentials/simulated_credentials.hpp"
 
 namespace crossflow {

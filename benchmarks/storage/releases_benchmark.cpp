@@ -2,13 +2,13 @@
 #include <benchmark/benchmark.h>
 #include <fcntl.h>
 
-#include "authority/key_directory.hpp"
-#include "base/posix.hpp"
-#include "crypto/sha256.hpp"
-#include "releases/release_commands.hpp"
-#include "storage/store/batch_results.hpp"
-#include "storage/store_backends/open_store.hpp"
-#include "tests/storage/test_support.hpp"
+#include "base/core/posix.hpp"
+#include "base/crypto/sha256.hpp"
+#include "fleet/authority/key_directory.hpp"
+#include "ground/ledger/store_backends/open_store.hpp"
+#include "ground/releases/release_commands.hpp"
+#include "ground/store/batch_results.hpp"
+#include "tests/support/storage_support.hpp"
 
 namespace crossflow {
 namespace {

@@ -5,10 +5,10 @@
 #include <atomic>
 #include <thread>
 
-#include "storage/store_backends/open_store.hpp"
+#include "ground/ledger/store_backends/open_store.hpp"
 #include "testbed/simulated_disk/simulated_disk.hpp"
 #include "testbed/simulator/omitted_content.hpp"
-#include "tests/storage/test_support.hpp"
+#include "tests/support/storage_support.hpp"
 
 namespace crossflow {
 namespace {

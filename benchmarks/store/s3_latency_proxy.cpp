@@ -7,8 +7,8 @@
 #include <cstdio>
 #include <thread>
 
-#include "base/posix.hpp"
-#include "base/time.hpp"
+#include "base/core/posix.hpp"
+#include "base/core/time.hpp"
 
 namespace crossflow {
 namespace {

@@ -6,7 +6,7 @@
 #include <filesystem>
 #include <fstream>
 
-#include "base/posix.hpp"
+#include "base/core/posix.hpp"
 
 namespace crossflow {
 

@@ -1,8 +1,8 @@
 #include "tests/transfer/transfer_network.hpp"
 
-#include "forwarding/ground_selector.hpp"
-#include "link/link_types.hpp"
-#include "storage/store_backends/open_store.hpp"
+#include "ground/ledger/store_backends/open_store.hpp"
+#include "mesh/forwarding/ground_selector.hpp"
+#include "mesh/link/link_types.hpp"
 #include "testbed/simulator/omitted_payload.hpp"
 
 namespace crossflow {

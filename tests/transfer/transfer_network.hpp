@@ -7,7 +7,7 @@
 #include <functional>
 #include <map>
 
-#include "storage/store/delivery_store.hpp"
+#include "ground/store/delivery_store.hpp"
 #include "testbed/scenario/generated_content.hpp"
 #include "testbed/simulated_credentials/simulated_credentials.hpp"
 #include "testbed/simulated_disk/simulated_disk.hpp"

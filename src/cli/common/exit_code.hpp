@@ -1,7 +1,7 @@
 // The exit codes that all commands share.
 #pragma once
 
-#include "base/error.hpp"
+#include "base/core/error.hpp"
 
 namespace crossflow {
 

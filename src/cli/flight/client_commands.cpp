@@ -1,10 +1,10 @@
 #include <CLI/CLI.hpp>
 
-#include "api/api_types.hpp"
+#include "api/client/send_command.hpp"
+#include "api/client/transfer_commands.hpp"
+#include "api/common/api_types.hpp"
 #include "cli/common/exit_code.hpp"
 #include "cli/flight/flight_commands.hpp"
-#include "client/send_command.hpp"
-#include "client/transfer_commands.hpp"
 
 namespace crossflow {
 namespace {

@@ -5,7 +5,7 @@
 #include "daemon/configuration/configuration.hpp"
 #include "daemon/process/daemon.hpp"
 #include "daemon/process/state_binding.hpp"
-#include "storage/spool/spool.hpp"
+#include "satellite/spool/spool.hpp"
 
 namespace crossflow {
 namespace {

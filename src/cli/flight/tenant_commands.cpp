@@ -1,10 +1,10 @@
 #include <CLI/CLI.hpp>
 
+#include "api/tenant_access/tenant_group.hpp"
+#include "base/naming/names.hpp"
 #include "cli/common/exit_code.hpp"
 #include "cli/flight/flight_commands.hpp"
 #include "daemon/configuration/configuration.hpp"
-#include "storage/naming/names.hpp"
-#include "tenant_access/tenant_group.hpp"
 
 namespace crossflow {
 namespace {

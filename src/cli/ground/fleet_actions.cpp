@@ -1,13 +1,13 @@
 #include "cli/ground/fleet_actions.hpp"
 
-#include "api/url_encoding.hpp"
-#include "authority/key_directory.hpp"
-#include "base/json_text.hpp"
+#include "api/client/remote_status.hpp"
+#include "api/common/url_encoding.hpp"
+#include "base/core/json_text.hpp"
 #include "cli/common/exit_code.hpp"
-#include "client/remote_status.hpp"
-#include "operations/command_builder.hpp"
-#include "operations/command_client.hpp"
-#include "operations/fleet_text.hpp"
+#include "fleet/authority/key_directory.hpp"
+#include "fleet/operations/command_builder.hpp"
+#include "fleet/operations/command_client.hpp"
+#include "fleet/operations/fleet_text.hpp"
 
 namespace crossflow {
 namespace {

@@ -1,8 +1,8 @@
 // What the subcommands of `crossflow fleet` do (docs/operations.md). Each prints its result to standard output.
 #pragma once
 
-#include "operations/command_defaults.hpp"
-#include "publishing/fleet_commands.hpp"
+#include "fleet/operations/command_defaults.hpp"
+#include "fleet/publishing/fleet_commands.hpp"
 
 namespace crossflow {
 

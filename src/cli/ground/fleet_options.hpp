@@ -3,8 +3,8 @@
 
 #include <CLI/CLI.hpp>
 
-#include "authority/key_directory.hpp"
-#include "publishing/fleet_commands.hpp"
+#include "fleet/authority/key_directory.hpp"
+#include "fleet/publishing/fleet_commands.hpp"
 
 namespace crossflow {
 

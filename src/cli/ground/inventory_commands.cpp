@@ -2,7 +2,7 @@
 
 #include "cli/common/exit_code.hpp"
 #include "cli/ground/ground_commands.hpp"
-#include "inventory/configuration_generator.hpp"
+#include "fleet/inventory/configuration_generator.hpp"
 
 namespace crossflow {
 

@@ -2,7 +2,7 @@
 #include "cli/ground/fleet_actions.hpp"
 #include "cli/ground/fleet_options.hpp"
 #include "cli/ground/ground_commands.hpp"
-#include "pages/operations/operations_page.hpp"
+#include "fleet/pages/operations/operations_page.hpp"
 
 namespace crossflow {
 namespace {

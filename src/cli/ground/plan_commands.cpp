@@ -1,10 +1,10 @@
-#include "base/timestamp.hpp"
+#include "base/core/timestamp.hpp"
 #include "cli/common/exit_code.hpp"
 #include "cli/ground/fleet_options.hpp"
 #include "cli/ground/ground_commands.hpp"
-#include "contact_plan/calendar_time.hpp"
-#include "contact_plan/plan_import.hpp"
-#include "contact_plan/plan_reader.hpp"
+#include "fleet/contact_plan/calendar_time.hpp"
+#include "fleet/contact_plan/plan_import.hpp"
+#include "fleet/contact_plan/plan_reader.hpp"
 
 namespace crossflow {
 namespace {

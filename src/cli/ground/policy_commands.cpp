@@ -1,4 +1,4 @@
-#include "base/enum_names.hpp"
+#include "base/core/enum_names.hpp"
 #include "cli/common/exit_code.hpp"
 #include "cli/ground/fleet_options.hpp"
 #include "cli/ground/ground_commands.hpp"

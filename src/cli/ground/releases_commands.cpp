@@ -5,8 +5,8 @@
 
 #include "cli/common/exit_code.hpp"
 #include "cli/ground/ground_commands.hpp"
-#include "releases/hang_monitor.hpp"
-#include "releases/release_commands.hpp"
+#include "ground/releases/hang_monitor.hpp"
+#include "ground/releases/release_commands.hpp"
 
 namespace crossflow {
 namespace {

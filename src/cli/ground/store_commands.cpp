@@ -1,10 +1,10 @@
 #include <nlohmann/json.hpp>
 
-#include "api/url_encoding.hpp"
+#include "api/client/http_client.hpp"
+#include "api/common/url_encoding.hpp"
 #include "cli/common/exit_code.hpp"
 #include "cli/ground/fleet_options.hpp"
 #include "cli/ground/ground_commands.hpp"
-#include "client/http_client.hpp"
 
 namespace crossflow {
 namespace {

@@ -2,7 +2,7 @@
 
 #include <CLI/CLI.hpp>
 
-#include "wire/symbol_batch.hpp"
+#include "base/wire/symbol_batch.hpp"
 
 namespace crossflow {
 namespace {

@@ -4,14 +4,14 @@
 
 #include <set>
 
-#include "api/file_identity.hpp"
-#include "api/trusted_path.hpp"
-#include "base/enum_names.hpp"
+#include "api/common/file_identity.hpp"
+#include "api/common/trusted_path.hpp"
+#include "base/core/enum_names.hpp"
+#include "base/naming/delivery_key.hpp"
+#include "base/text/configuration_table.hpp"
+#include "base/text/text_file.hpp"
 #include "daemon/configuration/node_settings_reader.hpp"
 #include "daemon/configuration/rotated_key.hpp"
-#include "storage/naming/delivery_key.hpp"
-#include "text/configuration_table.hpp"
-#include "text/text_file.hpp"
 
 namespace crossflow {
 namespace {

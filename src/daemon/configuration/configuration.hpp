@@ -3,11 +3,11 @@
 
 #include <map>
 
-#include "crypto/x509_credentials.hpp"
+#include "base/crypto/x509_credentials.hpp"
 #include "daemon/runtime/log.hpp"
 #include "daemon/udp/udp_network.hpp"
-#include "daemon/watch/watch_settings.hpp"
 #include "node/common/node_settings.hpp"
+#include "satellite/watch/watch_settings.hpp"
 
 namespace crossflow {
 

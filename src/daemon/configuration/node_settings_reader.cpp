@@ -2,10 +2,10 @@
 
 #include <set>
 
-#include "crypto/x509_credentials.hpp"
-#include "link/link_types.hpp"
-#include "storage/naming/names.hpp"
-#include "wire/symbol_batch.hpp"
+#include "base/crypto/x509_credentials.hpp"
+#include "base/naming/names.hpp"
+#include "base/wire/symbol_batch.hpp"
+#include "mesh/link/link_types.hpp"
 
 namespace crossflow {
 namespace {

@@ -3,8 +3,8 @@
 
 #include <map>
 
+#include "base/text/configuration_table.hpp"
 #include "node/common/node_settings.hpp"
-#include "text/configuration_table.hpp"
 
 namespace crossflow {
 

@@ -1,9 +1,9 @@
 #include "daemon/configuration/rotated_key.hpp"
 
-#include "crypto/key_generation.hpp"
-#include "crypto/pem_file.hpp"
-#include "crypto/sha256.hpp"
-#include "storage/file_system/file_system.hpp"
+#include "base/crypto/key_generation.hpp"
+#include "base/crypto/pem_file.hpp"
+#include "base/crypto/sha256.hpp"
+#include "base/file_system/file_system.hpp"
 
 namespace crossflow {
 namespace {

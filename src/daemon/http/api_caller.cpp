@@ -5,7 +5,7 @@
 
 #include <algorithm>
 
-#include "tenant_access/tenant_group.hpp"
+#include "api/tenant_access/tenant_group.hpp"
 
 namespace crossflow {
 namespace {

@@ -7,7 +7,7 @@
 #include <set>
 #include <string>
 
-#include "base/error.hpp"
+#include "base/core/error.hpp"
 
 namespace crossflow {
 

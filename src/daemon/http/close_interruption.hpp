@@ -7,7 +7,7 @@
 
 #include <thread>
 
-#include "base/posix.hpp"
+#include "base/core/posix.hpp"
 
 namespace crossflow {
 

@@ -9,8 +9,8 @@
 #include <boost/beast/http/read.hpp>
 #include <boost/beast/http/status.hpp>
 
-#include "api/socket_stream.hpp"
-#include "crypto/md5.hpp"
+#include "api/common/socket_stream.hpp"
+#include "base/crypto/md5.hpp"
 
 namespace crossflow {
 namespace {

@@ -4,8 +4,8 @@
 
 #include <ranges>
 
-#include "api/api_json.hpp"
-#include "api/url_encoding.hpp"
+#include "api/common/api_json.hpp"
+#include "api/common/url_encoding.hpp"
 
 namespace crossflow {
 namespace {

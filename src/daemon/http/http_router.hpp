@@ -7,8 +7,8 @@
 #include <string>
 #include <vector>
 
-#include "base/content_reader.hpp"
-#include "base/time.hpp"
+#include "base/core/content_reader.hpp"
+#include "base/core/time.hpp"
 #include "daemon/http/api_caller.hpp"
 
 namespace crossflow {

@@ -7,7 +7,7 @@
 #include <semaphore>
 #include <thread>
 
-#include "base/posix.hpp"
+#include "base/core/posix.hpp"
 #include "daemon/http/http_router.hpp"
 #include "daemon/runtime/socket_address.hpp"
 

@@ -3,7 +3,7 @@
 
 #include <charconv>
 
-#include "api/api_types.hpp"
+#include "api/common/api_types.hpp"
 #include "daemon/http/http_router.hpp"
 
 namespace crossflow {

@@ -1,7 +1,7 @@
 // A node's two HTTP listeners. Each starts as soon as its address is available.
 #pragma once
 
-#include "api/file_identity.hpp"
+#include "api/common/file_identity.hpp"
 #include "daemon/configuration/configuration.hpp"
 #include "daemon/http/http_server.hpp"
 

@@ -3,7 +3,7 @@
 #include <ctime>
 #include <fstream>
 
-#include "storage/file_system/file_system.hpp"
+#include "base/file_system/file_system.hpp"
 
 namespace crossflow {
 

@@ -4,7 +4,7 @@
 #include <cstdint>
 #include <string>
 
-#include "base/error.hpp"
+#include "base/core/error.hpp"
 
 namespace crossflow {
 

@@ -1,7 +1,7 @@
 #include "daemon/process/change_supervisor.hpp"
 
+#include "base/file_system/file_system.hpp"
 #include "daemon/configuration/rotated_key.hpp"
-#include "storage/file_system/file_system.hpp"
 
 namespace crossflow {
 namespace {

@@ -4,9 +4,9 @@
 
 #include <list>
 
-#include "api/api_json.hpp"
-#include "api/node_report.hpp"
-#include "crypto/secure_random.hpp"
+#include "api/common/api_json.hpp"
+#include "api/common/node_report.hpp"
+#include "base/crypto/secure_random.hpp"
 #include "daemon/configuration/configuration.hpp"
 #include "daemon/process/api_servers.hpp"
 #include "daemon/process/change_logger.hpp"
@@ -24,10 +24,10 @@
 #include "daemon/runtime/signals.hpp"
 #include "daemon/runtime/worker_pool.hpp"
 #include "daemon/udp/port_connector.hpp"
-#include "fleet_agent/fleet_agent.hpp"
+#include "fleet/agent/fleet_agent.hpp"
+#include "fleet/telemetry/telemetry_reporter.hpp"
 #include "node/common/node.hpp"
 #include "node/common/round_executor.hpp"
-#include "telemetry/telemetry_reporter.hpp"
 
 namespace crossflow {
 namespace {

@@ -4,7 +4,7 @@
 #include <filesystem>
 #include <map>
 
-#include "base/identity.hpp"
+#include "base/core/identity.hpp"
 #include "daemon/configuration/configuration.hpp"
 #include "daemon/process/role_service.hpp"
 #include "node/common/baselines.hpp"

@@ -4,9 +4,9 @@
 
 #include "daemon/http/request_parameters.hpp"
 #include "daemon/runtime/task_queue.hpp"
-#include "fleet_agent/fleet_agent.hpp"
-#include "fleet_agent/node_registry.hpp"
-#include "fleet_documents/policy_replica.hpp"
+#include "fleet/agent/fleet_agent.hpp"
+#include "fleet/agent/node_registry.hpp"
+#include "fleet/documents/policy_replica.hpp"
 
 namespace crossflow {
 namespace {

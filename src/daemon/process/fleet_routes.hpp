@@ -1,8 +1,8 @@
 // The API's endpoints under /v1/fleet (docs/openapi.yaml).
 #pragma once
 
-#include "base/content_reader.hpp"
-#include "base/identity.hpp"
+#include "base/core/content_reader.hpp"
+#include "base/core/identity.hpp"
 
 namespace crossflow {
 

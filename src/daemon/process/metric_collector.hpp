@@ -4,7 +4,7 @@
 #include <prometheus/metric_family.h>
 #include <prometheus/text_serializer.h>
 
-#include "api/statistic_fields.hpp"
+#include "api/common/statistic_fields.hpp"
 
 namespace crossflow {
 

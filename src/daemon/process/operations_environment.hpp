@@ -1,9 +1,9 @@
 // What the telemetry and command endpoints of a process use.
 #pragma once
 
-#include "commands/command_runner.hpp"
 #include "daemon/runtime/log.hpp"
-#include "fleet_agent/fleet_agent.hpp"
+#include "fleet/agent/fleet_agent.hpp"
+#include "fleet/commands/command_runner.hpp"
 #include "node/common/node.hpp"
 
 namespace crossflow {

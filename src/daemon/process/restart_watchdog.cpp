@@ -5,7 +5,7 @@
 #include <map>
 #include <vector>
 
-#include "base/posix.hpp"
+#include "base/core/posix.hpp"
 #include "daemon/runtime/log.hpp"
 #include "daemon/runtime/periodic_thread.hpp"
 

@@ -3,7 +3,7 @@
 
 #include <thread>
 
-#include "base/error.hpp"
+#include "base/core/error.hpp"
 
 namespace crossflow {
 

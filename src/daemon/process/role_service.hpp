@@ -5,9 +5,9 @@
 #include <memory>
 #include <vector>
 
-#include "base/component_fault.hpp"
-#include "base/error.hpp"
-#include "base/time.hpp"
+#include "base/core/component_fault.hpp"
+#include "base/core/error.hpp"
+#include "base/core/time.hpp"
 
 namespace crossflow {
 

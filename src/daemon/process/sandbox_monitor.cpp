@@ -6,10 +6,10 @@
 #include <csignal>
 #include <thread>
 
+#include "base/file_system/detached_mounts.hpp"
+#include "base/file_system/path_attributes.hpp"
+#include "base/naming/s3_scheme.hpp"
 #include "daemon/runtime/log.hpp"
-#include "storage/file_system/detached_mounts.hpp"
-#include "storage/file_system/path_attributes.hpp"
-#include "storage/naming/s3_scheme.hpp"
 
 namespace crossflow {
 namespace {

@@ -5,13 +5,13 @@
 
 #include <fstream>
 
-#include "api/mount_table.hpp"
-#include "api/protected_files.hpp"
+#include "api/common/mount_table.hpp"
+#include "api/common/protected_files.hpp"
 #include "daemon/process/boot_time.hpp"
 #include "daemon/process/state_directory.hpp"
 #include "daemon/runtime/log.hpp"
-#include "storage/spool/pack_store.hpp"
-#include "storage/spool/spool_identity.hpp"
+#include "satellite/spool/pack_store.hpp"
+#include "satellite/spool/spool_identity.hpp"
 
 namespace crossflow {
 namespace {

@@ -6,7 +6,7 @@
 #include <filesystem>
 #include <optional>
 
-#include "base/error.hpp"
+#include "base/core/error.hpp"
 
 namespace crossflow {
 

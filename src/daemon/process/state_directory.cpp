@@ -4,10 +4,10 @@
 #include <mntent.h>
 #include <sys/vfs.h>
 
-#include "api/protected_files.hpp"
-#include "base/posix.hpp"
+#include "api/common/protected_files.hpp"
+#include "base/core/posix.hpp"
 #include "daemon/runtime/log.hpp"
-#include "storage/spool/spool_identity.hpp"
+#include "satellite/spool/spool_identity.hpp"
 
 namespace crossflow {
 

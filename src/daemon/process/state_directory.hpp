@@ -1,9 +1,9 @@
 // Locks a node's state directory, and notices when its volume appears, disappears or is replaced.
 #pragma once
 
-#include "api/file_identity.hpp"
+#include "api/common/file_identity.hpp"
+#include "base/file_system/file_system.hpp"
 #include "daemon/process/state_binding.hpp"
-#include "storage/file_system/file_system.hpp"
 
 namespace crossflow {
 

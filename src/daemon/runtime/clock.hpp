@@ -1,7 +1,7 @@
 // The operating system's clocks.
 #pragma once
 
-#include "base/time.hpp"
+#include "base/core/time.hpp"
 
 namespace crossflow {
 

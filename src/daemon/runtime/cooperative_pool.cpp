@@ -4,7 +4,7 @@
 
 #include <utility>
 
-#include "base/arithmetic.hpp"
+#include "base/core/arithmetic.hpp"
 #include "daemon/runtime/log.hpp"
 
 namespace crossflow {

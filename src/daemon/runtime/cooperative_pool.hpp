@@ -9,7 +9,7 @@
 #include <thread>
 #include <vector>
 
-#include "base/time.hpp"
+#include "base/core/time.hpp"
 
 namespace crossflow {
 

@@ -1,8 +1,8 @@
 #include "daemon/runtime/event_loop.hpp"
 
 #include "daemon/runtime/clock.hpp"
-#include "link/link.hpp"
-#include "link/packet_offload.hpp"
+#include "mesh/link/link.hpp"
+#include "mesh/link/packet_offload.hpp"
 
 namespace crossflow {
 namespace {

@@ -5,8 +5,8 @@
 #include <mutex>
 #include <vector>
 
-#include "base/component_fault.hpp"
-#include "base/error.hpp"
+#include "base/core/component_fault.hpp"
+#include "base/core/error.hpp"
 
 namespace crossflow {
 

@@ -11,9 +11,9 @@
 #include <nlohmann/json.hpp>
 #include <thread>
 
-#include "base/enum_names.hpp"
-#include "base/json_text.hpp"
-#include "base/timestamp.hpp"
+#include "base/core/enum_names.hpp"
+#include "base/core/json_text.hpp"
+#include "base/core/timestamp.hpp"
 
 namespace crossflow {
 namespace {

@@ -8,8 +8,8 @@
 #include <variant>
 #include <vector>
 
-#include "base/error.hpp"
-#include "base/time.hpp"
+#include "base/core/error.hpp"
+#include "base/core/time.hpp"
 
 namespace crossflow {
 

@@ -4,8 +4,8 @@
 #include <functional>
 #include <vector>
 
-#include "api/driver_statistics.hpp"
-#include "wire/datagram_sink.hpp"
+#include "api/common/driver_statistics.hpp"
+#include "base/wire/datagram_sink.hpp"
 
 namespace crossflow {
 

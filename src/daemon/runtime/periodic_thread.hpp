@@ -5,7 +5,7 @@
 #include <functional>
 #include <thread>
 
-#include "base/time.hpp"
+#include "base/core/time.hpp"
 
 namespace crossflow {
 

@@ -1,7 +1,7 @@
 // The resources that this process uses.
 #pragma once
 
-#include "api/driver_statistics.hpp"
+#include "api/common/driver_statistics.hpp"
 
 namespace crossflow {
 

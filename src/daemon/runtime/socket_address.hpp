@@ -6,7 +6,7 @@
 #include <cstring>
 #include <string>
 
-#include "base/error.hpp"
+#include "base/core/error.hpp"
 
 namespace crossflow {
 

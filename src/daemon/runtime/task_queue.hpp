@@ -8,8 +8,8 @@
 #include <span>
 #include <vector>
 
-#include "base/posix.hpp"
-#include "base/time.hpp"
+#include "base/core/posix.hpp"
+#include "base/core/time.hpp"
 
 namespace crossflow {
 

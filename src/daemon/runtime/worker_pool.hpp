@@ -5,7 +5,7 @@
 #include <deque>
 #include <thread>
 
-#include "base/executor.hpp"
+#include "base/core/executor.hpp"
 #include "daemon/runtime/task_queue.hpp"
 
 namespace crossflow {

@@ -2,7 +2,7 @@
 
 #include <utility>
 
-#include "base/arithmetic.hpp"
+#include "base/core/arithmetic.hpp"
 
 namespace crossflow {
 namespace {

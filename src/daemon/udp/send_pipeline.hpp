@@ -5,7 +5,7 @@
 
 #include "daemon/runtime/cooperative_pool.hpp"
 #include "daemon/udp/udp_socket.hpp"
-#include "link/packet_offload.hpp"
+#include "mesh/link/packet_offload.hpp"
 
 namespace crossflow {
 

@@ -8,9 +8,9 @@
 #include <memory>
 #include <vector>
 
-#include "api/driver_statistics.hpp"
-#include "base/bytes.hpp"
-#include "base/posix.hpp"
+#include "api/common/driver_statistics.hpp"
+#include "base/core/bytes.hpp"
+#include "base/core/posix.hpp"
 #include "daemon/runtime/socket_address.hpp"
 
 namespace crossflow {

@@ -1,7 +1,7 @@
 // How the testbed gives a node the baselines that its settings select.
 #pragma once
 
-#include "base/modes.hpp"
+#include "base/core/modes.hpp"
 #include "transfer/source/source_coding.hpp"
 
 namespace crossflow {

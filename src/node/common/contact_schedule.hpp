@@ -3,7 +3,7 @@
 
 #include <vector>
 
-#include "base/contact.hpp"
+#include "base/core/contact.hpp"
 
 namespace crossflow {
 

@@ -1,7 +1,7 @@
 #include "node/common/mesh_node.hpp"
 
-#include "crypto/credentials.hpp"
-#include "forwarding/routed_message.hpp"
+#include "base/crypto/credentials.hpp"
+#include "mesh/forwarding/routed_message.hpp"
 #include "node/common/control_timer.hpp"
 #include "node/common/node_seeds.hpp"
 #include "node/common/node_statistics.hpp"

@@ -1,7 +1,7 @@
 // What satellites and stations have in common: they take part in the control plane.
 #pragma once
 
-#include "control/controller.hpp"
+#include "mesh/control/controller.hpp"
 #include "node/common/node.hpp"
 
 namespace crossflow {

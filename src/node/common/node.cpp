@@ -1,8 +1,8 @@
 #include "node/common/node.hpp"
 
-#include "fleet_agent/fleet_agent.hpp"
-#include "fleet_agent/node_registry.hpp"
-#include "forwarding/routed_message.hpp"
+#include "fleet/agent/fleet_agent.hpp"
+#include "fleet/agent/node_registry.hpp"
+#include "mesh/forwarding/routed_message.hpp"
 #include "node/common/node_seeds.hpp"
 #include "node/common/node_statistics.hpp"
 #include "node/common/port_set.hpp"

@@ -4,10 +4,10 @@
 #include <memory>
 #include <string>
 
+#include "base/wire/datagram_sink.hpp"
 #include "node/common/baselines.hpp"
 #include "node/common/node_settings.hpp"
 #include "node/common/port_observer.hpp"
-#include "wire/datagram_sink.hpp"
 
 namespace crossflow {
 

@@ -1,7 +1,7 @@
 // Gives each part of a node an independent random stream.
 #pragma once
 
-#include "base/random.hpp"
+#include "base/core/random.hpp"
 #include "node/common/node.hpp"
 
 namespace crossflow {

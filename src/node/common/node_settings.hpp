@@ -8,10 +8,10 @@
 #include <string>
 #include <vector>
 
-#include "base/contact.hpp"
-#include "base/modes.hpp"
-#include "base/policy.hpp"
-#include "wire/symbol.hpp"
+#include "base/core/contact.hpp"
+#include "base/core/modes.hpp"
+#include "base/core/policy.hpp"
+#include "base/wire/symbol.hpp"
 
 namespace crossflow {
 

@@ -5,12 +5,12 @@
 #include <string>
 #include <vector>
 
-#include "base/component_fault.hpp"
-#include "control/controller.hpp"
-#include "fleet_documents/fleet_status.hpp"
-#include "forwarding/forwarder_counters.hpp"
-#include "link/link_types.hpp"
-#include "storage/spool/spool.hpp"
+#include "base/core/component_fault.hpp"
+#include "fleet/documents/fleet_status.hpp"
+#include "mesh/control/controller.hpp"
+#include "mesh/forwarding/forwarder_counters.hpp"
+#include "mesh/link/link_types.hpp"
+#include "satellite/spool/spool.hpp"
 #include "transfer/format/receiver_counters.hpp"
 #include "transfer/source/sender.hpp"
 

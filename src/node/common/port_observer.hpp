@@ -1,7 +1,7 @@
 // The events that a node's ports report.
 #pragma once
 
-#include "link/link_types.hpp"
+#include "mesh/link/link_types.hpp"
 
 namespace crossflow {
 

@@ -2,11 +2,11 @@
 
 #include <utility>
 
-#include "base/arithmetic.hpp"
-#include "base/random.hpp"
-#include "crypto/credentials.hpp"
-#include "link/congestion_controller.hpp"
-#include "wire/packet.hpp"
+#include "base/core/arithmetic.hpp"
+#include "base/core/random.hpp"
+#include "base/crypto/credentials.hpp"
+#include "base/wire/packet.hpp"
+#include "mesh/link/congestion_controller.hpp"
 
 namespace crossflow {
 namespace {

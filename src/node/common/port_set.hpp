@@ -3,12 +3,12 @@
 
 #include <vector>
 
-#include "base/component_fault.hpp"
-#include "fleet_channel/fleet_transport.hpp"
-#include "forwarding/credit_pool.hpp"
-#include "forwarding/egress.hpp"
-#include "link/key_offer.hpp"
-#include "link/link.hpp"
+#include "base/core/component_fault.hpp"
+#include "fleet/channel/fleet_transport.hpp"
+#include "mesh/forwarding/credit_pool.hpp"
+#include "mesh/forwarding/egress.hpp"
+#include "mesh/link/key_offer.hpp"
+#include "mesh/link/link.hpp"
 #include "node/common/baselines.hpp"
 #include "node/common/contact_schedule.hpp"
 #include "node/common/node_settings.hpp"

@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
-#include "wire/little_endian.hpp"
-#include "wire/packet.hpp"
+#include "base/wire/little_endian.hpp"
+#include "base/wire/packet.hpp"
 
 namespace crossflow {
 namespace {

@@ -5,10 +5,10 @@
 #include <utility>
 #include <vector>
 
-#include "base/time.hpp"
-#include "base/units.hpp"
-#include "forwarding/routed_message.hpp"
-#include "wire/datagram_sink.hpp"
+#include "base/core/time.hpp"
+#include "base/core/units.hpp"
+#include "base/wire/datagram_sink.hpp"
+#include "mesh/forwarding/routed_message.hpp"
 
 namespace crossflow {
 

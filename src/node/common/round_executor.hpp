@@ -1,9 +1,9 @@
 // Lets a driver choose where a coordinator's rounds are solved.
 #pragma once
 
-#include "allocation/round_solver.hpp"
-#include "base/executor.hpp"
-#include "control/control_inputs.hpp"
+#include "base/core/executor.hpp"
+#include "mesh/allocation/round_solver.hpp"
+#include "mesh/control/control_inputs.hpp"
 
 namespace crossflow {
 

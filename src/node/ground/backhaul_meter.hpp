@@ -3,7 +3,7 @@
 
 #include <optional>
 
-#include "base/units.hpp"
+#include "base/core/units.hpp"
 
 namespace crossflow {
 

@@ -1,7 +1,7 @@
 #include "node/ground/ground_node.hpp"
 
-#include "crypto/credentials.hpp"
-#include "fleet_agent/fleet_agent.hpp"
+#include "base/crypto/credentials.hpp"
+#include "fleet/agent/fleet_agent.hpp"
 #include "node/common/node_seeds.hpp"
 #include "node/common/node_statistics.hpp"
 #include "node/common/port_set.hpp"

@@ -1,9 +1,9 @@
 // A ground node: decodes what the stations send, releases files to the delivery store and signs receipts.
 #pragma once
 
-#include "control/usage_exchange.hpp"
-#include "forwarding/relay_queue.hpp"
-#include "forwarding/routed_message.hpp"
+#include "mesh/control/usage_exchange.hpp"
+#include "mesh/forwarding/relay_queue.hpp"
+#include "mesh/forwarding/routed_message.hpp"
 #include "node/common/node.hpp"
 #include "node/ground/ground_relay.hpp"
 #include "node/ground/store_supervisor.hpp"

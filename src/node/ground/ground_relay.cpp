@@ -3,10 +3,10 @@
 #include <algorithm>
 #include <iterator>
 
-#include "forwarding/station_forwarder.hpp"
+#include "base/wire/protobuf_bytes.hpp"
+#include "mesh/forwarding/station_forwarder.hpp"
 #include "node/common/port_set.hpp"
 #include "node/ground/backhaul.pb.h"
-#include "wire/protobuf_bytes.hpp"
 
 namespace crossflow {
 namespace {

@@ -6,7 +6,7 @@
 #include <set>
 #include <vector>
 
-#include "forwarding/relay_queue.hpp"
+#include "mesh/forwarding/relay_queue.hpp"
 #include "node/common/return_tunnel.hpp"
 
 namespace crossflow {

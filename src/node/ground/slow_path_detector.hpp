@@ -3,7 +3,7 @@
 
 #include <algorithm>
 
-#include "base/units.hpp"
+#include "base/core/units.hpp"
 
 namespace crossflow {
 

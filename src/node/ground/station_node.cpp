@@ -1,6 +1,6 @@
 #include "node/ground/station_node.hpp"
 
-#include "forwarding/routed_message.hpp"
+#include "mesh/forwarding/routed_message.hpp"
 #include "node/common/port_set.hpp"
 
 namespace crossflow {

@@ -1,7 +1,7 @@
 // A ground station: passes data and requests from its antennas to the ground nodes. It has no durable state.
 #pragma once
 
-#include "forwarding/station_forwarder.hpp"
+#include "mesh/forwarding/station_forwarder.hpp"
 #include "node/common/mesh_node.hpp"
 #include "node/ground/backhaul_meter.hpp"
 #include "node/ground/slow_path_detector.hpp"

@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
+#include "base/wire/protobuf_bytes.hpp"
 #include "node/ground/backhaul.pb.h"
-#include "wire/protobuf_bytes.hpp"
 
 namespace crossflow {
 

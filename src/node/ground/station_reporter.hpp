@@ -3,7 +3,7 @@
 
 #include <vector>
 
-#include "forwarding/ground_selector.hpp"
+#include "mesh/forwarding/ground_selector.hpp"
 #include "node/common/port_set.hpp"
 
 namespace crossflow {

@@ -2,7 +2,7 @@
 
 #include <utility>
 
-#include "storage/release_protocol/product_cancellation.hpp"
+#include "ground/ledger/release_protocol/product_cancellation.hpp"
 
 namespace crossflow {
 namespace {

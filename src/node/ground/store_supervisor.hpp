@@ -1,9 +1,9 @@
 // Connects a ground node's stores with what the fleet remembers about them, and checks them periodically.
 #pragma once
 
-#include "base/component_fault.hpp"
-#include "fleet_agent/store_checkpoint_replica.hpp"
-#include "storage/rollback_detection/guarded_store.hpp"
+#include "base/core/component_fault.hpp"
+#include "fleet/agent/store_checkpoint_replica.hpp"
+#include "ground/ledger/rollback_detection/guarded_store.hpp"
 #include "transfer/ground/store_monitor.hpp"
 
 namespace crossflow {

@@ -1,8 +1,8 @@
 #include "node/satellite/file_source.hpp"
 
+#include "migration/spool_format_1/spool_migration.hpp"
 #include "node/common/node_seeds.hpp"
 #include "node/common/node_statistics.hpp"
-#include "storage/spool_format_1/spool_migration.hpp"
 
 namespace crossflow {
 namespace {

@@ -1,6 +1,6 @@
 #include "node/satellite/path_agent.hpp"
 
-#include "forwarding/forwarder.hpp"
+#include "mesh/forwarding/forwarder.hpp"
 #include "node/common/port_set.hpp"
 
 namespace crossflow {

@@ -1,7 +1,7 @@
 // Connects a satellite's exit routes and multipath egress to its links.
 #pragma once
 
-#include "forwarding/multipath_egress.hpp"
+#include "mesh/forwarding/multipath_egress.hpp"
 #include "node/common/node_settings.hpp"
 
 namespace crossflow {

@@ -3,7 +3,7 @@
 
 #include <deque>
 
-#include "forwarding/forwarder.hpp"
+#include "mesh/forwarding/forwarder.hpp"
 #include "testbed/baselines/queue_report.hpp"
 
 namespace crossflow {

@@ -1,6 +1,6 @@
 #include "testbed/baselines/baselines.hpp"
 
-#include "link/repair_scheme.hpp"
+#include "mesh/link/repair_scheme.hpp"
 #include "node/common/node_settings.hpp"
 #include "testbed/baselines/backpressure_forwarder.hpp"
 #include "testbed/baselines/fewest_hops_forwarder.hpp"

@@ -1,7 +1,7 @@
 // The baselines `shortest-path` and `ecmp` (journal/routing.md).
 #pragma once
 
-#include "forwarding/forwarder.hpp"
+#include "mesh/forwarding/forwarder.hpp"
 
 namespace crossflow {
 

@@ -4,8 +4,8 @@
 #include <optional>
 #include <vector>
 
-#include "base/bytes.hpp"
-#include "base/error.hpp"
+#include "base/core/bytes.hpp"
+#include "base/core/error.hpp"
 
 namespace crossflow {
 

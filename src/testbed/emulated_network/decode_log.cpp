@@ -1,6 +1,6 @@
 #include "testbed/emulated_network/decode_log.hpp"
 
-#include "base/field_parser.hpp"
+#include "base/core/field_parser.hpp"
 #include "daemon/runtime/clock.hpp"
 #include "testbed/emulated_network/line_log.hpp"
 

@@ -2,8 +2,8 @@
 
 #include <boost/endian/arithmetic.hpp>
 
-#include "base/prefetch.hpp"
-#include "crypto/secure_random.hpp"
+#include "base/core/prefetch.hpp"
+#include "base/crypto/secure_random.hpp"
 
 namespace crossflow {
 namespace {

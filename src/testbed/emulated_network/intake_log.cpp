@@ -4,7 +4,7 @@
 
 #include <atomic>
 
-#include "base/field_parser.hpp"
+#include "base/core/field_parser.hpp"
 #include "testbed/emulated_network/line_log.hpp"
 
 namespace crossflow {

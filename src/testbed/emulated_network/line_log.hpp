@@ -6,7 +6,7 @@
 #include <mutex>
 #include <string>
 
-#include "base/posix.hpp"
+#include "base/core/posix.hpp"
 
 namespace crossflow {
 

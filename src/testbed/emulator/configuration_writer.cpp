@@ -4,9 +4,9 @@
 
 #include <sstream>
 
-#include "authority/key_directory.hpp"
-#include "base/random.hpp"
-#include "text/text_file.hpp"
+#include "base/core/random.hpp"
+#include "base/text/text_file.hpp"
+#include "fleet/authority/key_directory.hpp"
 
 namespace crossflow {
 namespace {

@@ -3,10 +3,10 @@
 #include <fcntl.h>
 #include <sys/resource.h>
 
-#include "authority/key_directory.hpp"
+#include "base/file_system/file_system.hpp"
 #include "daemon/runtime/socket_address.hpp"
-#include "storage/file_system/file_system.hpp"
-#include "storage/s3/s3_client.hpp"
+#include "fleet/authority/key_directory.hpp"
+#include "ground/s3/s3_client.hpp"
 #include "testbed/emulator/placement.hpp"
 #include "testbed/run_record/run_directory.hpp"
 

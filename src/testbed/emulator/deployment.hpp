@@ -1,7 +1,7 @@
 // Where the nodes of a run are: their hosts, addresses, files and delivery store.
 #pragma once
 
-#include "base/posix.hpp"
+#include "base/core/posix.hpp"
 #include "testbed/emulator/emulation_options.hpp"
 
 namespace crossflow {

@@ -4,11 +4,11 @@
 
 #include <set>
 
-#include "storage/spool/spool.hpp"
-#include "storage/store/delivery_store.hpp"
+#include "base/text/text_file.hpp"
+#include "ground/store/delivery_store.hpp"
+#include "satellite/spool/spool.hpp"
 #include "testbed/emulator/spool_audit.hpp"
 #include "testbed/run_record/run_directory.hpp"
-#include "text/text_file.hpp"
 
 namespace crossflow {
 namespace {

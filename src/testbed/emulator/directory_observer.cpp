@@ -6,7 +6,7 @@
 
 #include <set>
 
-#include "storage/store/delivery_store.hpp"
+#include "ground/store/delivery_store.hpp"
 #include "testbed/emulator/store_observer.hpp"
 
 namespace crossflow {

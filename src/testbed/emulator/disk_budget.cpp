@@ -2,8 +2,8 @@
 
 #include <numeric>
 
-#include "base/format_units.hpp"
-#include "storage/file_system/file_system.hpp"
+#include "base/core/format_units.hpp"
+#include "base/file_system/file_system.hpp"
 #include "testbed/run_record/link_capacities.hpp"
 
 namespace crossflow {

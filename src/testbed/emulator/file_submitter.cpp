@@ -1,6 +1,6 @@
 #include "testbed/emulator/file_submitter.hpp"
 
-#include "crypto/sha256.hpp"
+#include "base/crypto/sha256.hpp"
 #include "testbed/run_record/delivery_table.hpp"
 #include "testbed/scenario/generated_content.hpp"
 

@@ -4,7 +4,7 @@
 
 #include <cmath>
 
-#include "crypto/sha256.hpp"
+#include "base/crypto/sha256.hpp"
 
 namespace crossflow {
 namespace {

@@ -2,7 +2,7 @@
 
 #include <nlohmann/json.hpp>
 
-#include "api/api_json.hpp"
+#include "api/common/api_json.hpp"
 #include "testbed/run_record/run_directory.hpp"
 
 template <typename Value>

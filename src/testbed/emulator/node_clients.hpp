@@ -1,7 +1,7 @@
 // Asynchronous calls to the APIs of this host's nodes, over reused connections.
 #pragma once
 
-#include "client/api_client.hpp"
+#include "api/client/api_client.hpp"
 #include "testbed/emulator/run_context.hpp"
 
 namespace crossflow {

@@ -2,7 +2,7 @@
 
 #include <set>
 
-#include "text/csv_reader.hpp"
+#include "base/text/csv_reader.hpp"
 
 namespace crossflow {
 namespace {

@@ -2,7 +2,7 @@
 
 #include <boost/algorithm/string/replace.hpp>
 
-#include "base/format_units.hpp"
+#include "base/core/format_units.hpp"
 #include "testbed/run_record/run_directory.hpp"
 
 namespace crossflow {

@@ -2,9 +2,9 @@
 // of its own satellites' files after the acknowledgement, and takes the time of release from the record.
 #include <set>
 
-#include "storage/s3/s3_client.hpp"
-#include "storage/store/delivery_store.hpp"
-#include "storage/store_backends/open_store.hpp"
+#include "ground/ledger/store_backends/open_store.hpp"
+#include "ground/s3/s3_client.hpp"
+#include "ground/store/delivery_store.hpp"
 #include "testbed/emulator/store_observer.hpp"
 
 namespace crossflow {

@@ -3,7 +3,7 @@
 
 #include <set>
 
-#include "storage/spool/spool.hpp"
+#include "satellite/spool/spool.hpp"
 #include "testbed/run_record/run_observations.hpp"
 
 namespace crossflow {

@@ -1,6 +1,6 @@
 #include "testbed/emulator/store_observer.hpp"
 
-#include "storage/file_system/file_hash.hpp"
+#include "base/file_system/file_hash.hpp"
 
 namespace crossflow {
 

@@ -2,9 +2,9 @@
 
 #include <cmath>
 
+#include "base/text/csv_writer.hpp"
 #include "testbed/emulator/spool_audit.hpp"
 #include "testbed/run_record/run_directory.hpp"
-#include "text/csv_writer.hpp"
 #include "transfer/source/record_status.hpp"
 
 namespace crossflow {

@@ -4,7 +4,7 @@
 #include <map>
 #include <optional>
 
-#include "storage/file_system/file_system.hpp"
+#include "base/file_system/file_system.hpp"
 
 namespace crossflow {
 

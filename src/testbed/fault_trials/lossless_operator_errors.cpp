@@ -1,5 +1,5 @@
 // Operator errors that destroy only what a source or a neighbor can replace. They excuse no loss.
-#include "storage/store/store_backend.hpp"
+#include "ground/store/store_backend.hpp"
 #include "testbed/fault_trials/file_tree.hpp"
 #include "testbed/fault_trials/operator_error.hpp"
 

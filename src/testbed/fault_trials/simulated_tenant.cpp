@@ -1,6 +1,6 @@
 #include "testbed/fault_trials/simulated_tenant.hpp"
 
-#include "crypto/sha256.hpp"
+#include "base/crypto/sha256.hpp"
 
 namespace crossflow {
 

@@ -3,7 +3,7 @@
 
 #include <set>
 
-#include "releases/destination.hpp"
+#include "ground/releases/destination.hpp"
 #include "testbed/fault_trials/fault_trial.hpp"
 
 namespace crossflow {

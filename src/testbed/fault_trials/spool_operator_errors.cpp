@@ -1,7 +1,7 @@
 // Operator errors with a satellite's spool. What a node owes afterwards follows from the records that are left on the
 // disk, which this file reads without the spool's own recovery.
 #include "node/satellite/file_source.hpp"
-#include "storage/spool/pack_store.hpp"
+#include "satellite/spool/pack_store.hpp"
 #include "testbed/fault_trials/file_tree.hpp"
 #include "testbed/fault_trials/operator_error.hpp"
 

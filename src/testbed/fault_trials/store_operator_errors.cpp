@@ -1,8 +1,8 @@
 // Operator errors with a store's permanent records. The evidence of one is a history entry that a node remembers and
 // the store lacks, or a receipt whose ledger record is gone.
-#include "fleet_agent/fleet_agent.hpp"
+#include "fleet/agent/fleet_agent.hpp"
+#include "ground/ledger/rollback_detection/store_history.hpp"
 #include "node/ground/ground_node.hpp"
-#include "storage/rollback_detection/store_history.hpp"
 #include "testbed/fault_trials/file_tree.hpp"
 #include "testbed/fault_trials/operator_error.hpp"
 

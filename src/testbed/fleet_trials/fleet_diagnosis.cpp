@@ -2,7 +2,7 @@
 
 #include <fmt/ranges.h>
 
-#include "base/format_units.hpp"
+#include "base/core/format_units.hpp"
 
 namespace crossflow {
 namespace {

@@ -4,7 +4,7 @@
 #include <optional>
 #include <string_view>
 
-#include "base/units.hpp"
+#include "base/core/units.hpp"
 #include "testbed/random_trials/random_choices.hpp"
 #include "testbed/run_record/ideal_protocol.hpp"
 

@@ -2,7 +2,7 @@
 
 #include <set>
 
-#include "base/format_units.hpp"
+#include "base/core/format_units.hpp"
 #include "testbed/fleet_trials/random_links.hpp"
 #include "testbed/run_record/promise_checker.hpp"
 

@@ -5,10 +5,10 @@
 #include <optional>
 #include <vector>
 
-#include "base/bytes.hpp"
-#include "base/random.hpp"
-#include "base/time.hpp"
-#include "base/units.hpp"
+#include "base/core/bytes.hpp"
+#include "base/core/random.hpp"
+#include "base/core/time.hpp"
+#include "base/core/units.hpp"
 
 namespace crossflow {
 

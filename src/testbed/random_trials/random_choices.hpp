@@ -4,7 +4,7 @@
 #include <cmath>
 #include <vector>
 
-#include "base/random.hpp"
+#include "base/core/random.hpp"
 
 namespace crossflow {
 

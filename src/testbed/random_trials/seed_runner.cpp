@@ -6,7 +6,7 @@
 #include <csignal>
 #include <ctime>
 
-#include "base/parallel_loop.hpp"
+#include "base/core/parallel_loop.hpp"
 
 namespace crossflow {
 namespace {

@@ -1,6 +1,6 @@
 #include "testbed/report/live_report.hpp"
 
-#include "pages/common/page_server.hpp"
+#include "fleet/pages/common/page_server.hpp"
 #include "testbed/report/report_page.hpp"
 
 namespace crossflow {

@@ -6,7 +6,7 @@
 #include <memory>
 #include <mutex>
 
-#include "base/time.hpp"
+#include "base/core/time.hpp"
 #include "testbed/report/report_data.hpp"
 
 namespace crossflow {

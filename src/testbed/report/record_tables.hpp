@@ -5,7 +5,7 @@
 #include <bit>
 #include <cmath>
 
-#include "text/csv_reader.hpp"
+#include "base/text/csv_reader.hpp"
 
 namespace crossflow {
 

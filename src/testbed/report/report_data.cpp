@@ -3,12 +3,12 @@
 #include <boost/algorithm/string/replace.hpp>
 #include <nlohmann/json.hpp>
 
-#include "base/json_text.hpp"
+#include "base/core/json_text.hpp"
+#include "base/text/text_file.hpp"
 #include "testbed/report/delay_causes.hpp"
 #include "testbed/report/mesh_data.hpp"
 #include "testbed/report/tenant_data.hpp"
 #include "testbed/run_record/summary_json.hpp"
-#include "text/text_file.hpp"
 
 namespace crossflow {
 namespace {

@@ -5,7 +5,7 @@
 #include <optional>
 #include <string>
 
-#include "base/error.hpp"
+#include "base/core/error.hpp"
 
 namespace crossflow {
 

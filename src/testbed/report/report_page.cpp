@@ -1,6 +1,6 @@
 #include "testbed/report/report_page.hpp"
 
-#include "pages/common/page_assets.hpp"
+#include "fleet/pages/common/page_assets.hpp"
 #include "testbed/run_record/run_directory.hpp"
 
 namespace crossflow {

@@ -1,6 +1,6 @@
 #include "testbed/run_record/fleet_figures.hpp"
 
-#include "base/arithmetic.hpp"
+#include "base/core/arithmetic.hpp"
 
 namespace crossflow {
 namespace {

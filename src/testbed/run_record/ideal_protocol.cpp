@@ -3,10 +3,10 @@
 #include <cmath>
 #include <map>
 
-#include "allocation/mesh_graph.hpp"
+#include "base/wire/symbol.hpp"
+#include "mesh/allocation/mesh_graph.hpp"
 #include "testbed/run_record/share_oracle.hpp"
 #include "testbed/run_record/share_windows.hpp"
-#include "wire/symbol.hpp"
 
 namespace crossflow {
 namespace {

@@ -4,7 +4,7 @@
 #include <functional>
 #include <map>
 
-#include "bargaining/min_cut.hpp"
+#include "mesh/bargaining/min_cut.hpp"
 
 namespace crossflow {
 namespace {

@@ -4,9 +4,9 @@
 #include <sys/file.h>
 #include <sys/stat.h>
 
-#include "storage/file_system/file_system.hpp"
+#include "base/file_system/file_system.hpp"
+#include "base/text/text_file.hpp"
 #include "testbed/run_record/run_record.hpp"
-#include "text/text_file.hpp"
 
 namespace crossflow {
 namespace {

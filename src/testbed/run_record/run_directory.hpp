@@ -3,7 +3,7 @@
 
 #include <filesystem>
 
-#include "base/posix.hpp"
+#include "base/core/posix.hpp"
 
 namespace crossflow {
 

@@ -4,7 +4,7 @@
 #include <map>
 #include <vector>
 
-#include "api/node_report.hpp"
+#include "api/common/node_report.hpp"
 #include "testbed/scenario/scenario.hpp"
 
 namespace crossflow {

@@ -3,14 +3,14 @@
 #include <cmath>
 #include <set>
 
+#include "base/text/csv_writer.hpp"
+#include "base/text/text_file.hpp"
 #include "testbed/run_record/promise_checker.hpp"
 #include "testbed/run_record/refusal_checker.hpp"
 #include "testbed/run_record/run_directory.hpp"
 #include "testbed/run_record/summary_json.hpp"
 #include "testbed/run_record/traffic_tables.hpp"
 #include "testbed/scenario/scenario_writer.hpp"
-#include "text/csv_writer.hpp"
-#include "text/text_file.hpp"
 
 namespace crossflow {
 namespace {

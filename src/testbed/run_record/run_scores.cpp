@@ -3,7 +3,7 @@
 #include <boost/icl/interval_set.hpp>
 #include <cmath>
 
-#include "base/parallel_loop.hpp"
+#include "base/core/parallel_loop.hpp"
 #include "testbed/run_record/share_oracle.hpp"
 
 namespace crossflow {

@@ -3,7 +3,7 @@
 #include <cmath>
 #include <numeric>
 
-#include "bargaining/min_cut.hpp"
+#include "mesh/bargaining/min_cut.hpp"
 #include "testbed/run_record/minimum_rates.hpp"
 
 namespace crossflow {

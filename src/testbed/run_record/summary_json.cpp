@@ -2,8 +2,8 @@
 
 #include <nlohmann/json.hpp>
 
-#include "api/statistic_fields.hpp"
-#include "base/json_text.hpp"
+#include "api/common/statistic_fields.hpp"
+#include "base/core/json_text.hpp"
 #include "testbed/run_record/fleet_figures.hpp"
 #include "testbed/run_record/promise_checker.hpp"
 

@@ -1,7 +1,7 @@
 // The summary that `emulate` and `simulate` print.
 #include <fmt/format.h>
 
-#include "base/format_units.hpp"
+#include "base/core/format_units.hpp"
 #include "testbed/run_record/fleet_figures.hpp"
 #include "testbed/run_record/promise_checker.hpp"
 #include "testbed/run_record/run_record.hpp"

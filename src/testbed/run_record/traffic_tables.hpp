@@ -1,8 +1,8 @@
 // The tables of what the nodes have sent. A sample's bytes are assigned only to the times at which they could be sent.
 #pragma once
 
+#include "base/text/csv_writer.hpp"
 #include "testbed/run_record/run_record.hpp"
-#include "text/csv_writer.hpp"
 
 namespace crossflow {
 

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "link/link_types.hpp"
+#include "mesh/link/link_types.hpp"
 
 namespace crossflow {
 namespace {

@@ -3,8 +3,8 @@
 #include <bit>
 #include <cstring>
 
-#include "base/random.hpp"
-#include "crypto/sha256.hpp"
+#include "base/core/random.hpp"
+#include "base/crypto/sha256.hpp"
 
 namespace crossflow {
 namespace {

@@ -2,7 +2,7 @@
 
 #include <charconv>
 
-#include "base/enum_names.hpp"
+#include "base/core/enum_names.hpp"
 
 namespace crossflow {
 namespace {

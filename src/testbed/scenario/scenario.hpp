@@ -7,8 +7,8 @@
 #include <string>
 #include <vector>
 
-#include "base/identity.hpp"
-#include "base/policy.hpp"
+#include "base/core/identity.hpp"
+#include "base/core/policy.hpp"
 #include "testbed/link_model/link_model.hpp"
 #include "testbed/scenario/storage_speed.hpp"
 #include "transfer/format/transfer_types.hpp"

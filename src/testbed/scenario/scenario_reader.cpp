@@ -3,11 +3,11 @@
 #include <cmath>
 #include <set>
 
-#include "base/enum_names.hpp"
-#include "crypto/certificate_subject.hpp"
-#include "text/configuration_table.hpp"
-#include "text/csv_reader.hpp"
-#include "wire/symbol.hpp"
+#include "base/core/enum_names.hpp"
+#include "base/crypto/certificate_subject.hpp"
+#include "base/text/configuration_table.hpp"
+#include "base/text/csv_reader.hpp"
+#include "base/wire/symbol.hpp"
 
 namespace crossflow {
 namespace {

@@ -4,7 +4,7 @@
 
 #include <limits>
 
-#include "text/text_file.hpp"
+#include "base/text/text_file.hpp"
 
 namespace crossflow {
 namespace {

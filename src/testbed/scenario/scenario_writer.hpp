@@ -1,8 +1,8 @@
 // Writes a generated scenario as a directory (docs/testbed.md).
 #pragma once
 
+#include "base/text/csv_writer.hpp"
 #include "testbed/scenario/scenario.hpp"
-#include "text/csv_writer.hpp"
 
 namespace crossflow {
 

@@ -1,7 +1,7 @@
 // Compares a spooled copy with the contents that a scenario generates.
 #pragma once
 
-#include "storage/spool/spool.hpp"
+#include "satellite/spool/spool.hpp"
 #include "testbed/scenario/scenario.hpp"
 
 namespace crossflow {

@@ -1,7 +1,7 @@
 // The speed of a simulated spool or delivery store.
 #pragma once
 
-#include "base/units.hpp"
+#include "base/core/units.hpp"
 
 namespace crossflow {
 

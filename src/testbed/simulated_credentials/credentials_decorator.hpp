@@ -1,7 +1,7 @@
 // Credentials that differ from others only in the ciphers of their sessions.
 #pragma once
 
-#include "crypto/credentials.hpp"
+#include "base/crypto/credentials.hpp"
 
 namespace crossflow {
 

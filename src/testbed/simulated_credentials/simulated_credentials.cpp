@@ -4,10 +4,10 @@
 #include <cstring>
 #include <functional>
 
-#include "base/random.hpp"
-#include "crypto/certificate_subject.hpp"
-#include "crypto/flight_handshake.hpp"
-#include "crypto/key_update.hpp"
+#include "base/core/random.hpp"
+#include "base/crypto/certificate_subject.hpp"
+#include "base/crypto/flight_handshake.hpp"
+#include "base/crypto/key_update.hpp"
 
 namespace crossflow {
 namespace {

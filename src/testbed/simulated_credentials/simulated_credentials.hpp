@@ -4,7 +4,7 @@
 #include <cstdint>
 #include <memory>
 
-#include "crypto/credentials.hpp"
+#include "base/crypto/credentials.hpp"
 
 namespace crossflow {
 

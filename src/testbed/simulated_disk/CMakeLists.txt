@@ -1,1 +1,1 @@
-crossflow_add_module(simulated_disk crossflow_storage_file_system)
+crossflow_add_module(simulated_disk crossflow_file_system)

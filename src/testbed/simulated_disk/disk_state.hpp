@@ -4,7 +4,7 @@
 #include <map>
 #include <vector>
 
-#include "base/random.hpp"
+#include "base/core/random.hpp"
 #include "testbed/simulated_disk/extent_map.hpp"
 #include "testbed/simulated_disk/simulated_disk.hpp"
 

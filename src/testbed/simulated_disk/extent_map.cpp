@@ -4,7 +4,7 @@
 #include <bit>
 #include <cstring>
 
-#include "base/random.hpp"
+#include "base/core/random.hpp"
 
 namespace crossflow {
 namespace {

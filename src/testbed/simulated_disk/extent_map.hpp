@@ -5,7 +5,7 @@
 #include <map>
 #include <memory>
 
-#include "base/bytes.hpp"
+#include "base/core/bytes.hpp"
 
 namespace crossflow {
 

@@ -1,7 +1,7 @@
 #include "testbed/simulated_disk/simulated_disk.hpp"
 
-#include "storage/file_system/buffer_cursor.hpp"
-#include "storage/file_system/group_sync.hpp"
+#include "base/file_system/buffer_cursor.hpp"
+#include "base/file_system/group_sync.hpp"
 #include "testbed/simulated_disk/disk_state.hpp"
 
 namespace crossflow {

@@ -6,7 +6,7 @@
 #include <memory>
 #include <string>
 
-#include "storage/file_system/file_system.hpp"
+#include "base/file_system/file_system.hpp"
 
 namespace crossflow {
 
@@ -37,7 +37,7 @@ class SimulatedFileSystem : public FileSystem {
 /// A disk and its file systems belong to one thread at a time. Relative paths start at the root.
 ///
 /// Holes use no memory. Neither does generated content: a run of consecutive little-endian outputs of one Random
-/// (base/random.hpp), at any alignment, is recognized when it is written and stored as the generator's state.
+/// (base/core/random.hpp), at any alignment, is recognized when it is written and stored as the generator's state.
 class SimulatedDisk {
  public:
   /// Called after each rename, which is how the directory store publishes a file.

@@ -1,7 +1,7 @@
 // Charges the file bytes that a simulated store receives to the job that writes them.
 #pragma once
 
-#include "storage/store/content_handler.hpp"
+#include "ground/store/content_handler.hpp"
 #include "testbed/simulator/virtual_executor.hpp"
 
 namespace crossflow {

@@ -3,7 +3,7 @@
 
 #include <deque>
 
-#include "base/parallel_loop.hpp"
+#include "base/core/parallel_loop.hpp"
 #include "testbed/simulator/simulated_host.hpp"
 
 namespace crossflow {

@@ -5,7 +5,7 @@
 #include <mutex>
 #include <vector>
 
-#include "base/random.hpp"
+#include "base/core/random.hpp"
 #include "node/common/control_timer.hpp"
 #include "node/common/round_executor.hpp"
 

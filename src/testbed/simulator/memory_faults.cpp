@@ -1,7 +1,7 @@
 #include "testbed/simulator/memory_faults.hpp"
 
+#include "base/wire/packet.hpp"
 #include "testbed/simulated_credentials/credentials_decorator.hpp"
-#include "wire/packet.hpp"
 
 namespace crossflow {
 namespace {

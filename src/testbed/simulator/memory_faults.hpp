@@ -3,8 +3,8 @@
 
 #include <memory>
 
-#include "base/random.hpp"
-#include "crypto/credentials.hpp"
+#include "base/core/random.hpp"
+#include "base/crypto/credentials.hpp"
 
 namespace crossflow {
 

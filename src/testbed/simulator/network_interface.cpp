@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
-#include "base/prefetch.hpp"
-#include "wire/packet.hpp"
+#include "base/core/prefetch.hpp"
+#include "base/wire/packet.hpp"
 
 namespace crossflow {
 namespace {

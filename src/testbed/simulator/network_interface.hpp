@@ -4,9 +4,9 @@
 #include <memory>
 #include <vector>
 
-#include "api/driver_statistics.hpp"
+#include "api/common/driver_statistics.hpp"
+#include "base/wire/datagram_sink.hpp"
 #include "testbed/link_model/link_model.hpp"
-#include "wire/datagram_sink.hpp"
 
 namespace crossflow {
 

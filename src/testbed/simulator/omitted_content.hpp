@@ -1,8 +1,8 @@
 // The ground's content operations for `simulate --no-payload`.
 #pragma once
 
-#include "storage/file_system/file_system.hpp"
-#include "storage/store/content_handler.hpp"
+#include "base/file_system/file_system.hpp"
+#include "ground/store/content_handler.hpp"
 
 namespace crossflow {
 

@@ -4,8 +4,8 @@
 #include <mutex>
 #include <unordered_map>
 
+#include "base/wire/symbol.hpp"
 #include "transfer/source/payload_handler.hpp"
-#include "wire/symbol.hpp"
 
 namespace crossflow {
 

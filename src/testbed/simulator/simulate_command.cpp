@@ -4,8 +4,8 @@
 
 #include <ctime>
 
-#include "base/format_units.hpp"
-#include "storage/file_system/file_system.hpp"
+#include "base/core/format_units.hpp"
+#include "base/file_system/file_system.hpp"
 #include "testbed/run_record/run_directory.hpp"
 #include "testbed/simulator/simulation_figures.hpp"
 

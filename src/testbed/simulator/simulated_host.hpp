@@ -4,7 +4,7 @@
 #include <memory>
 #include <utility>
 
-#include "api/node_report.hpp"
+#include "api/common/node_report.hpp"
 #include "node/common/node_settings.hpp"
 #include "testbed/run_record/run_recorder.hpp"
 #include "testbed/simulated_disk/simulated_disk.hpp"

@@ -5,7 +5,7 @@
 
 #include <numeric>
 
-#include "base/arithmetic.hpp"
+#include "base/core/arithmetic.hpp"
 
 namespace crossflow {
 namespace {

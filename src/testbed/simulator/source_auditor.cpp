@@ -1,6 +1,6 @@
 #include "testbed/simulator/source_auditor.hpp"
 
-#include "storage/spool/pack_store.hpp"
+#include "satellite/spool/pack_store.hpp"
 
 namespace crossflow {
 

@@ -4,8 +4,8 @@
 #include <map>
 #include <memory>
 
-#include "base/executor.hpp"
-#include "base/random.hpp"
+#include "base/core/executor.hpp"
+#include "base/core/random.hpp"
 #include "testbed/scenario/storage_speed.hpp"
 
 namespace crossflow {

@@ -1,7 +1,7 @@
 // The simulator's clock. Its origin is second 0 of the scenario.
 #pragma once
 
-#include "base/time.hpp"
+#include "base/core/time.hpp"
 
 namespace crossflow {
 

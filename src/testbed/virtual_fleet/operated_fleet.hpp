@@ -1,16 +1,16 @@
 // A TestFleet whose nodes report telemetry and run commands.
 #pragma once
 
-#include "api/node_report.hpp"
-#include "commands/command_runner.hpp"
-#include "fleet_channel/operations_router.hpp"
-#include "operations/command_queue.hpp"
-#include "operations/fleet_table.hpp"
-#include "storage/store/store_backend.hpp"
-#include "storage/store_backends/open_store.hpp"
-#include "telemetry/telemetry_reporter.hpp"
+#include "api/common/node_report.hpp"
+#include "base/wire/protobuf_bytes.hpp"
+#include "fleet/channel/operations_router.hpp"
+#include "fleet/commands/command_runner.hpp"
+#include "fleet/operations/command_queue.hpp"
+#include "fleet/operations/fleet_table.hpp"
+#include "fleet/telemetry/telemetry_reporter.hpp"
+#include "ground/ledger/store_backends/open_store.hpp"
+#include "ground/store/store_backend.hpp"
 #include "testbed/virtual_fleet/test_fleet.hpp"
-#include "wire/protobuf_bytes.hpp"
 
 namespace crossflow {
 

@@ -4,9 +4,9 @@
 #include <deque>
 #include <map>
 
-#include "base/executor.hpp"
-#include "base/random.hpp"
-#include "fleet_agent/fleet_agent.hpp"
+#include "base/core/executor.hpp"
+#include "base/core/random.hpp"
+#include "fleet/agent/fleet_agent.hpp"
 #include "testbed/simulated_credentials/simulated_credentials.hpp"
 #include "testbed/simulated_disk/simulated_disk.hpp"
 #include "testbed/virtual_fleet/virtual_time_driver.hpp"

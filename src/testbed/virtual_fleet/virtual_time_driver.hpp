@@ -3,7 +3,7 @@
 
 #include <functional>
 
-#include "base/time.hpp"
+#include "base/core/time.hpp"
 
 namespace crossflow {
 

@@ -1,1 +1,1 @@
-crossflow_add_module(transfer_format crossflow_crypto crossflow_storage_naming crossflow_wire)
+crossflow_add_module(transfer_format crossflow_crypto crossflow_naming crossflow_wire)

@@ -1,9 +1,9 @@
 #include "transfer/format/manifest.hpp"
 
-#include "crypto/sha256.hpp"
-#include "storage/naming/delivery_key.hpp"
+#include "base/crypto/sha256.hpp"
+#include "base/naming/delivery_key.hpp"
+#include "base/wire/protobuf_bytes.hpp"
 #include "transfer/format/stream_format.pb.h"
-#include "wire/protobuf_bytes.hpp"
 
 namespace crossflow {
 namespace {

@@ -1,6 +1,6 @@
 #include "transfer/format/receipt.hpp"
 
-#include "crypto/sha256.hpp"
+#include "base/crypto/sha256.hpp"
 
 namespace crossflow {
 namespace {

@@ -6,7 +6,7 @@
 #include <span>
 #include <vector>
 
-#include "storage/naming/delivery_key.hpp"
+#include "base/naming/delivery_key.hpp"
 #include "transfer/format/manifest.hpp"
 
 namespace crossflow {

@@ -2,10 +2,10 @@
 
 #include <boost/endian/conversion.hpp>
 
-#include "crypto/sha256.hpp"
+#include "base/crypto/sha256.hpp"
+#include "base/wire/protobuf_bytes.hpp"
+#include "base/wire/symbol_batch.hpp"
 #include "transfer/format/stream_format.pb.h"
-#include "wire/protobuf_bytes.hpp"
-#include "wire/symbol_batch.hpp"
 
 namespace crossflow {
 namespace {

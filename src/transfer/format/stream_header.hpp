@@ -2,8 +2,8 @@
 // up to the end of a symbol. The header and the manifest together are the stream's prefix.
 #pragma once
 
-#include "base/identity.hpp"
-#include "storage/naming/delivery_key.hpp"
+#include "base/core/identity.hpp"
+#include "base/naming/delivery_key.hpp"
 #include "transfer/format/manifest.hpp"
 
 namespace crossflow {

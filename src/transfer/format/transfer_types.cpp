@@ -1,6 +1,6 @@
 #include "transfer/format/transfer_types.hpp"
 
-#include "base/enum_names.hpp"
+#include "base/core/enum_names.hpp"
 
 namespace crossflow {
 namespace {

@@ -7,12 +7,12 @@
 #include <string>
 #include <string_view>
 
-#include "base/bytes.hpp"
-#include "base/error.hpp"
-#include "base/time.hpp"
-#include "storage/naming/names.hpp"
-#include "storage/naming/product_metadata.hpp"
-#include "storage/naming/watch_origin.hpp"
+#include "base/core/bytes.hpp"
+#include "base/core/error.hpp"
+#include "base/core/time.hpp"
+#include "base/naming/names.hpp"
+#include "base/naming/product_metadata.hpp"
+#include "base/naming/watch_origin.hpp"
 
 namespace crossflow {
 

@@ -4,7 +4,7 @@
 #include <set>
 #include <unordered_map>
 
-#include "storage/file_system/file_system.hpp"
+#include "base/file_system/file_system.hpp"
 #include "transfer/ground/stream_assembly.hpp"
 
 namespace crossflow {

@@ -1,7 +1,7 @@
 #include "transfer/ground/generation_assembly.hpp"
 
-#include "coding/encoder.hpp"
-#include "coding/recoder.hpp"
+#include "base/coding/encoder.hpp"
+#include "base/coding/recoder.hpp"
 
 namespace crossflow {
 

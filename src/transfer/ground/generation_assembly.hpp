@@ -1,8 +1,8 @@
 // Rebuilds one generation from any set of its originals and mixtures that has full rank.
 #pragma once
 
-#include "coding/decoder.hpp"
-#include "wire/symbol_batch.hpp"
+#include "base/coding/decoder.hpp"
+#include "base/wire/symbol_batch.hpp"
 
 namespace crossflow {
 

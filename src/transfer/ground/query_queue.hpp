@@ -5,8 +5,8 @@
 #include <map>
 #include <vector>
 
-#include "storage/store/ledger_record.hpp"
-#include "wire/ground_message.hpp"
+#include "base/wire/ground_message.hpp"
+#include "ground/store/ledger_record.hpp"
 
 namespace crossflow {
 

@@ -1,10 +1,10 @@
 #include "transfer/ground/receiver.hpp"
 
-#include "base/backoff.hpp"
+#include "base/core/backoff.hpp"
+#include "base/wire/protobuf_bytes.hpp"
 #include "transfer/ground/assembly_table.hpp"
 #include "transfer/ground/reply_outbox.hpp"
 #include "transfer/ground/store_scheduler.hpp"
-#include "wire/protobuf_bytes.hpp"
 
 namespace crossflow {
 namespace {

@@ -6,12 +6,12 @@
 #include <string_view>
 #include <vector>
 
-#include "base/executor.hpp"
-#include "storage/store/content_handler.hpp"
+#include "base/core/executor.hpp"
+#include "base/wire/ground_message.hpp"
+#include "base/wire/symbol_batch.hpp"
+#include "ground/store/content_handler.hpp"
 #include "transfer/format/receiver_counters.hpp"
 #include "transfer/format/transfer_types.hpp"
-#include "wire/ground_message.hpp"
-#include "wire/symbol_batch.hpp"
 
 namespace crossflow {
 

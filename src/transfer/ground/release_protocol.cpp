@@ -2,7 +2,7 @@
 
 #include <tuple>
 
-#include "crypto/sha256.hpp"
+#include "base/crypto/sha256.hpp"
 
 namespace crossflow {
 namespace {

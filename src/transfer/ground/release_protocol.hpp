@@ -1,8 +1,8 @@
 // The blocking steps from a decoded stream to a ledger record: verify, store, commit.
 #pragma once
 
-#include "crypto/credentials.hpp"
-#include "storage/store/delivery_store.hpp"
+#include "base/crypto/credentials.hpp"
+#include "ground/store/delivery_store.hpp"
 #include "transfer/format/receipt.hpp"
 #include "transfer/ground/stream_assembly.hpp"
 

@@ -4,8 +4,8 @@
 #include <limits>
 #include <utility>
 
+#include "base/wire/protobuf_bytes.hpp"
 #include "transfer/format/stream_header.hpp"
-#include "wire/protobuf_bytes.hpp"
 
 namespace crossflow {
 namespace {

@@ -5,7 +5,7 @@
 #include <map>
 #include <optional>
 
-#include "crypto/credentials.hpp"
+#include "base/crypto/credentials.hpp"
 #include "transfer/format/receipt.hpp"
 #include "transfer/format/status_format.pb.h"
 #include "transfer/ground/keyed_queue.hpp"

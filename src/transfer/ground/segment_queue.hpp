@@ -6,7 +6,7 @@
 #include <string>
 #include <vector>
 
-#include "base/backoff.hpp"
+#include "base/core/backoff.hpp"
 #include "transfer/ground/store_monitor.hpp"
 
 namespace crossflow {

@@ -5,8 +5,8 @@
 #include <functional>
 #include <map>
 
-#include "base/executor.hpp"
-#include "storage/store/delivery_store.hpp"
+#include "base/core/executor.hpp"
+#include "ground/store/delivery_store.hpp"
 #include "transfer/format/receiver_counters.hpp"
 #include "transfer/ground/store_health.hpp"
 

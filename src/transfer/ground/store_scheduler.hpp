@@ -3,7 +3,7 @@
 
 #include <map>
 
-#include "base/random.hpp"
+#include "base/core/random.hpp"
 #include "transfer/ground/query_queue.hpp"
 #include "transfer/ground/release_protocol.hpp"
 #include "transfer/ground/store_job_limits.hpp"

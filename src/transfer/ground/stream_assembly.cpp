@@ -1,7 +1,7 @@
 #include "transfer/ground/stream_assembly.hpp"
 
+#include "base/wire/packet.hpp"
 #include "transfer/format/status_format.pb.h"
-#include "wire/packet.hpp"
 
 namespace crossflow {
 namespace {

@@ -3,7 +3,7 @@
 
 #include <mutex>
 
-#include "storage/spool/spool.hpp"
+#include "satellite/spool/spool.hpp"
 #include "transfer/format/transfer_types.hpp"
 
 namespace crossflow {

@@ -4,8 +4,8 @@
 #include <deque>
 #include <memory>
 
+#include "base/wire/symbol_batch.hpp"
 #include "transfer/format/stream_header.hpp"
-#include "wire/symbol_batch.hpp"
 
 namespace crossflow {
 

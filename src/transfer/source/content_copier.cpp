@@ -1,8 +1,8 @@
 #include "transfer/source/content_copier.hpp"
 
-#include "base/parallel_loop.hpp"
-#include "crypto/sha256.hpp"
-#include "storage/naming/delivery_key.hpp"
+#include "base/core/parallel_loop.hpp"
+#include "base/crypto/sha256.hpp"
+#include "base/naming/delivery_key.hpp"
 
 namespace crossflow {
 namespace {

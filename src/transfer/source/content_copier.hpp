@@ -1,8 +1,8 @@
 // Copies a client's file into the spool one segment at a time, and computes its hashes (journal/streaming-intake.md).
 #pragma once
 
-#include "base/content_reader.hpp"
-#include "storage/spool/spool.hpp"
+#include "base/core/content_reader.hpp"
+#include "satellite/spool/spool.hpp"
 #include "transfer/format/manifest.hpp"
 
 namespace crossflow {

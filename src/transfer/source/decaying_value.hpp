@@ -2,7 +2,7 @@
 
 #include <cmath>
 
-#include "base/time.hpp"
+#include "base/core/time.hpp"
 
 namespace crossflow {
 

@@ -1,8 +1,8 @@
 // Reads what is left of a spooled copy, for its export.
 #pragma once
 
-#include "storage/file_system/damaged_file_reader.hpp"
-#include "storage/spool/spool.hpp"
+#include "base/file_system/damaged_file_reader.hpp"
+#include "satellite/spool/spool.hpp"
 
 namespace crossflow {
 

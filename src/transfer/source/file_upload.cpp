@@ -1,6 +1,6 @@
 #include "transfer/source/file_upload.hpp"
 
-#include "crypto/sha256.hpp"
+#include "base/crypto/sha256.hpp"
 #include "transfer/source/record_status.hpp"
 
 namespace crossflow {

@@ -5,10 +5,10 @@
 #include <memory>
 #include <mutex>
 
-#include "base/content_reader.hpp"
-#include "base/policy.hpp"
-#include "base/random.hpp"
-#include "storage/spool/spool.hpp"
+#include "base/core/content_reader.hpp"
+#include "base/core/policy.hpp"
+#include "base/core/random.hpp"
+#include "satellite/spool/spool.hpp"
 #include "transfer/format/transfer_types.hpp"
 #include "transfer/source/admission_queue.hpp"
 #include "transfer/source/intake_observer.hpp"

@@ -3,7 +3,7 @@
 
 #include <memory>
 
-#include "base/policy.hpp"
+#include "base/core/policy.hpp"
 #include "transfer/format/transfer_types.hpp"
 
 namespace crossflow {

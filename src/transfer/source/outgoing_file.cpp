@@ -1,10 +1,10 @@
 #include "transfer/source/outgoing_file.hpp"
 
-#include "base/arithmetic.hpp"
+#include "base/core/arithmetic.hpp"
+#include "base/wire/protobuf_bytes.hpp"
 #include "transfer/format/receipt.hpp"
 #include "transfer/format/status_format.pb.h"
 #include "transfer/source/record_status.hpp"
-#include "wire/protobuf_bytes.hpp"
 
 namespace crossflow {
 namespace {

@@ -3,8 +3,8 @@
 
 #include <map>
 
-#include "base/backoff.hpp"
-#include "forwarding/flow_source.hpp"
+#include "base/core/backoff.hpp"
+#include "mesh/forwarding/flow_source.hpp"
 #include "transfer/source/outgoing_stream.hpp"
 
 namespace crossflow {

@@ -2,8 +2,8 @@
 
 #include <utility>
 
+#include "base/wire/protobuf_bytes.hpp"
 #include "transfer/format/status_format.pb.h"
-#include "wire/protobuf_bytes.hpp"
 
 namespace crossflow {
 namespace {

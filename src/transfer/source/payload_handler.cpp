@@ -1,8 +1,8 @@
 #include "transfer/source/payload_handler.hpp"
 
-#include "crypto/sha256.hpp"
+#include "base/crypto/sha256.hpp"
+#include "base/wire/symbol_batch.hpp"
 #include "transfer/source/content_copier.hpp"
-#include "wire/symbol_batch.hpp"
 
 namespace crossflow {
 namespace {

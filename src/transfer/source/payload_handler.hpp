@@ -1,8 +1,8 @@
 // Everything that a source does with the bytes of a file. The simulator substitutes a handler that omits them.
 #pragma once
 
-#include "base/content_reader.hpp"
-#include "storage/spool/spool.hpp"
+#include "base/core/content_reader.hpp"
+#include "satellite/spool/spool.hpp"
 
 namespace crossflow {
 

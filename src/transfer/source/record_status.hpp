@@ -1,7 +1,7 @@
 // Presents a spool record to clients.
 #pragma once
 
-#include "storage/spool/spool.hpp"
+#include "satellite/spool/spool.hpp"
 #include "transfer/format/manifest.hpp"
 
 namespace crossflow {

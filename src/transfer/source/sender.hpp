@@ -5,12 +5,12 @@
 #include <memory>
 #include <vector>
 
-#include "base/executor.hpp"
-#include "forwarding/flow_source.hpp"
+#include "base/core/executor.hpp"
+#include "base/wire/ground_message.hpp"
+#include "mesh/forwarding/flow_source.hpp"
 #include "transfer/format/transfer_types.hpp"
 #include "transfer/source/intake.hpp"
 #include "transfer/source/source_coding.hpp"
-#include "wire/ground_message.hpp"
 
 namespace crossflow {
 

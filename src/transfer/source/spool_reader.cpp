@@ -1,7 +1,7 @@
 #include "transfer/source/spool_reader.hpp"
 
-#include "coding/encoder.hpp"
-#include "storage/file_system/damaged_file_reader.hpp"
+#include "base/coding/encoder.hpp"
+#include "base/file_system/damaged_file_reader.hpp"
 #include "transfer/source/record_status.hpp"
 
 namespace crossflow {

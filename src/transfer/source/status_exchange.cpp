@@ -1,7 +1,7 @@
 #include "transfer/source/status_exchange.hpp"
 
+#include "base/wire/protobuf_bytes.hpp"
 #include "transfer/format/status_format.pb.h"
-#include "wire/protobuf_bytes.hpp"
 
 namespace crossflow {
 namespace {

@@ -3,7 +3,7 @@
 
 #include <set>
 
-#include "crypto/credentials.hpp"
+#include "base/crypto/credentials.hpp"
 #include "transfer/source/transfer_table.hpp"
 
 namespace crossflow {

@@ -3,7 +3,7 @@
 #include <ranges>
 #include <utility>
 
-#include "base/arithmetic.hpp"
+#include "base/core/arithmetic.hpp"
 #include "transfer/source/record_status.hpp"
 
 namespace crossflow {

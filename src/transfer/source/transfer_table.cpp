@@ -2,7 +2,7 @@
 
 #include <ranges>
 
-#include "base/text_search.hpp"
+#include "base/core/text_search.hpp"
 #include "transfer/source/record_status.hpp"
 
 namespace crossflow {

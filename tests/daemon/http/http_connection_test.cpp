@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-#include "api/socket_stream.hpp"
+#include "api/common/socket_stream.hpp"
 
 namespace crossflow {
 namespace {

@@ -4,13 +4,13 @@
 
 #include <filesystem>
 
-#include "base/random.hpp"
-#include "crypto/key_update.hpp"
+#include "base/core/random.hpp"
+#include "base/crypto/key_update.hpp"
 #include "daemon/runtime/clock.hpp"
 #include "daemon/runtime/cooperative_pool.hpp"
 #include "daemon/udp/udp_network.hpp"
-#include "link/handoff_sender.hpp"
-#include "link/packet_opener.hpp"
+#include "mesh/link/handoff_sender.hpp"
+#include "mesh/link/packet_opener.hpp"
 
 namespace crossflow {
 namespace {

@@ -2,8 +2,8 @@
 // `crossflow_fuzzer --write-seeds=DIRECTORY` writes the seeds of every target to DIRECTORY/NAME.
 #include <filesystem>
 
+#include "base/text/text_file.hpp"
 #include "tests/fuzz/targets/fuzz_target.hpp"
-#include "text/text_file.hpp"
 
 using namespace crossflow;
 

@@ -3,15 +3,15 @@
 
 #include <thread>
 
-#include "api/api_json.hpp"
-#include "api/node_report.hpp"
+#include "api/common/api_json.hpp"
+#include "api/common/node_report.hpp"
 #include "daemon/http/http_connection.hpp"
 #include "daemon/process/fleet_routes.hpp"
 #include "daemon/runtime/task_queue.hpp"
-#include "daemon/satellite/transfer_routes.hpp"
-#include "daemon/satellite/transfer_service.hpp"
-#include "daemon/satellite/upload_journal.hpp"
 #include "node/satellite/satellite_node.hpp"
+#include "satellite/service/transfer_routes.hpp"
+#include "satellite/service/transfer_service.hpp"
+#include "satellite/service/upload_journal.hpp"
 #include "tests/fuzz/targets/fuzz_host.hpp"
 #include "tests/fuzz/targets/fuzz_target.hpp"
 

@@ -1,7 +1,7 @@
 // What anyone without a key can send: the datagrams of a DTLS handshake, and receipts with their certificates.
-#include "authority/certificate_authority.hpp"
-#include "crypto/revocation_list.hpp"
-#include "link/key_offer.hpp"
+#include "base/crypto/revocation_list.hpp"
+#include "fleet/authority/certificate_authority.hpp"
+#include "mesh/link/key_offer.hpp"
 #include "tests/fuzz/targets/fuzz_target.hpp"
 
 namespace crossflow {

@@ -4,16 +4,16 @@
 #include <cmath>
 #include <fstream>
 
-#include "contact_plan/calendar_time.hpp"
-#include "contact_plan/plan_import.hpp"
-#include "contact_plan/plan_reader.hpp"
+#include "base/text/csv_reader.hpp"
 #include "daemon/configuration/configuration.hpp"
+#include "fleet/contact_plan/calendar_time.hpp"
+#include "fleet/contact_plan/plan_import.hpp"
+#include "fleet/contact_plan/plan_reader.hpp"
 #include "testbed/emulated_network/decode_log.hpp"
 #include "testbed/emulated_network/link_emulation.hpp"
 #include "testbed/scenario/scenario_reader.hpp"
 #include "tests/fuzz/targets/fuzz_target.hpp"
 #include "tests/fuzz/targets/sample_documents.hpp"
-#include "text/csv_reader.hpp"
 
 // The linker redirects the product's calls here, so that a mutated address is never looked up in the DNS.
 extern "C" decltype(getaddrinfo) __real_getaddrinfo;

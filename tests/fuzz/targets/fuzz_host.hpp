@@ -1,12 +1,12 @@
 // What one node needs to run in virtual time.
 #pragma once
 
+#include "base/wire/datagram_sink.hpp"
 #include "node/common/node.hpp"
 #include "node/common/node_settings.hpp"
 #include "testbed/simulated_disk/simulated_disk.hpp"
 #include "testbed/simulator/virtual_executor.hpp"
 #include "tests/fuzz/targets/plaintext_credentials.hpp"
-#include "wire/datagram_sink.hpp"
 
 namespace crossflow {
 

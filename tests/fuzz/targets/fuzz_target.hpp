@@ -4,7 +4,7 @@
 #include <functional>
 
 #include "tests/fuzz/targets/message_mutator.hpp"
-#include "tests/storage/test_support.hpp"
+#include "tests/support/storage_support.hpp"
 
 namespace crossflow {
 

@@ -6,7 +6,7 @@
 #include <algorithm>
 #include <cmath>
 
-#include "wire/little_endian.hpp"
+#include "base/wire/little_endian.hpp"
 
 namespace crossflow {
 namespace {

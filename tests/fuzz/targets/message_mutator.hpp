@@ -1,7 +1,7 @@
 // Applies an edit script to a sequence of valid messages, so that they stay valid enough to pass the outer checks.
 #pragma once
 
-#include "base/bytes.hpp"
+#include "base/core/bytes.hpp"
 
 namespace crossflow {
 

@@ -1,24 +1,24 @@
 // The stateless parsers of binary messages. What a parser accepts must survive encoding and parsing again.
 #include <cmath>
 
-#include "control/message_codec.hpp"
-#include "control/state_codec.hpp"
-#include "crypto/sha256.hpp"
-#include "fleet_channel/fleet.pb.h"
-#include "fleet_documents/fleet_plan.hpp"
-#include "fleet_documents/policy_replica.hpp"
-#include "forwarding/exit_routes.hpp"
-#include "forwarding/routed_message.hpp"
+#include "base/crypto/sha256.hpp"
+#include "base/wire/control_packet.hpp"
+#include "base/wire/handoff_report.hpp"
+#include "base/wire/packet.hpp"
+#include "base/wire/protobuf_bytes.hpp"
+#include "fleet/channel/fleet.pb.h"
+#include "fleet/documents/fleet_plan.hpp"
+#include "fleet/documents/policy_replica.hpp"
+#include "mesh/control/message_codec.hpp"
+#include "mesh/control/state_codec.hpp"
+#include "mesh/forwarding/exit_routes.hpp"
+#include "mesh/forwarding/routed_message.hpp"
 #include "testbed/baselines/queue_report.hpp"
 #include "testbed/simulated_credentials/simulated_credentials.hpp"
 #include "tests/fuzz/targets/fuzz_target.hpp"
 #include "tests/fuzz/targets/sample_documents.hpp"
 #include "transfer/format/receipt.hpp"
 #include "transfer/format/stream_header.hpp"
-#include "wire/control_packet.hpp"
-#include "wire/handoff_report.hpp"
-#include "wire/packet.hpp"
-#include "wire/protobuf_bytes.hpp"
 
 namespace crossflow {
 namespace {

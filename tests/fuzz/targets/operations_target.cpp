@@ -2,7 +2,7 @@
 #include <nlohmann/json.hpp>
 
 #include "daemon/configuration/setting_overrides.hpp"
-#include "operations/operations_json.hpp"
+#include "fleet/operations/operations_json.hpp"
 #include "testbed/virtual_fleet/operated_fleet.hpp"
 #include "tests/fuzz/targets/fuzz_target.hpp"
 

@@ -2,16 +2,16 @@
 // input alters one layer of their traffic behind the cipher, as an authenticated but faulty peer would.
 #include <deque>
 
-#include "fleet_agent/fleet_agent.hpp"
+#include "base/wire/control_packet.hpp"
+#include "base/wire/little_endian.hpp"
+#include "base/wire/packet.hpp"
+#include "fleet/agent/fleet_agent.hpp"
+#include "ground/ledger/store_backends/open_store.hpp"
 #include "node/ground/ground_node.hpp"
 #include "node/ground/station_node.hpp"
 #include "node/satellite/satellite_node.hpp"
-#include "storage/store_backends/open_store.hpp"
 #include "tests/fuzz/targets/fuzz_host.hpp"
 #include "tests/fuzz/targets/fuzz_target.hpp"
-#include "wire/control_packet.hpp"
-#include "wire/little_endian.hpp"
-#include "wire/packet.hpp"
 
 namespace crossflow {
 namespace {

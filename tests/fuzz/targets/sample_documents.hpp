@@ -1,11 +1,11 @@
 // Valid fleet documents for nodes with simulated credentials and the names node-0, node-1 and so on.
 #pragma once
 
-#include "crypto/certificate_subject.hpp"
-#include "fleet_documents/fleet_plan.hpp"
-#include "fleet_documents/policy_replica.hpp"
+#include "base/crypto/certificate_subject.hpp"
+#include "fleet/documents/fleet_plan.hpp"
+#include "fleet/documents/policy_replica.hpp"
 #include "testbed/simulated_credentials/simulated_credentials.hpp"
-#include "tests/storage/test_support.hpp"
+#include "tests/support/storage_support.hpp"
 
 namespace crossflow {
 

@@ -1,22 +1,22 @@
 // Names, ledger records, and what a delivery store reads back from a directory or from S3.
 #include <mutex>
 
-#include "base/timestamp.hpp"
-#include "releases/release_feed.hpp"
-#include "releases/tenant_delivery.hpp"
-#include "storage/release_protocol/batch_journal.hpp"
-#include "storage/rollback_detection/file_id_marks.hpp"
-#include "storage/rollback_detection/guarded_store.hpp"
-#include "storage/rollback_detection/store_history.hpp"
-#include "storage/s3/aws_credential_sources.hpp"
-#include "storage/s3/aws_profile.hpp"
-#include "storage/store/store_identity.hpp"
-#include "storage/store_backends/open_store.hpp"
-#include "storage/store_backends/record_pack.hpp"
-#include "storage/store_backends/segment_records.hpp"
+#include "base/core/timestamp.hpp"
+#include "ground/ledger/release_protocol/batch_journal.hpp"
+#include "ground/ledger/rollback_detection/file_id_marks.hpp"
+#include "ground/ledger/rollback_detection/guarded_store.hpp"
+#include "ground/ledger/rollback_detection/store_history.hpp"
+#include "ground/ledger/store_backends/open_store.hpp"
+#include "ground/ledger/store_backends/record_pack.hpp"
+#include "ground/ledger/store_backends/segment_records.hpp"
+#include "ground/releases/release_feed.hpp"
+#include "ground/releases/tenant_delivery.hpp"
+#include "ground/s3/aws_credential_sources.hpp"
+#include "ground/s3/aws_profile.hpp"
+#include "ground/store/store_identity.hpp"
 #include "testbed/simulated_disk/simulated_disk.hpp"
 #include "tests/fuzz/targets/fuzz_target.hpp"
-#include "tests/storage/store/mock_s3_server.hpp"
+#include "tests/ground/store/mock_s3_server.hpp"
 
 namespace crossflow {
 namespace {

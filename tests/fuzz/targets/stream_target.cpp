@@ -1,14 +1,14 @@
 // A faulty source sends a file to a receiver. Hashes and stream IDs are computed after the mutation of what they cover.
-#include "crypto/sha256.hpp"
-#include "link/link_types.hpp"
-#include "storage/store_backends/open_store.hpp"
+#include "base/crypto/sha256.hpp"
+#include "base/wire/packet.hpp"
+#include "base/wire/protobuf_bytes.hpp"
+#include "ground/ledger/store_backends/open_store.hpp"
+#include "mesh/link/link_types.hpp"
 #include "tests/fuzz/targets/fuzz_host.hpp"
 #include "tests/fuzz/targets/fuzz_target.hpp"
 #include "transfer/format/status_format.pb.h"
 #include "transfer/format/stream_header.hpp"
 #include "transfer/ground/receiver.hpp"
-#include "wire/packet.hpp"
-#include "wire/protobuf_bytes.hpp"
 
 namespace crossflow {
 namespace {

@@ -2,11 +2,11 @@
 
 #include <gtest/gtest.h>
 
-#include "forwarding/ground_selector.hpp"
+#include "base/wire/protobuf_bytes.hpp"
+#include "mesh/forwarding/ground_selector.hpp"
 #include "node/common/port_set.hpp"
 #include "node/ground/backhaul.pb.h"
 #include "testbed/simulated_credentials/simulated_credentials.hpp"
-#include "wire/protobuf_bytes.hpp"
 
 namespace crossflow {
 namespace {

@@ -4,9 +4,9 @@
 
 #include <deque>
 
+#include "base/wire/protobuf_bytes.hpp"
 #include "node/ground/backhaul.pb.h"
 #include "testbed/simulated_credentials/simulated_credentials.hpp"
-#include "wire/protobuf_bytes.hpp"
 
 namespace crossflow {
 namespace {

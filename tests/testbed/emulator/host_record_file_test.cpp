@@ -5,7 +5,7 @@
 #include <nlohmann/json.hpp>
 
 #include "testbed/run_record/run_directory.hpp"
-#include "tests/storage/test_support.hpp"
+#include "tests/support/storage_support.hpp"
 
 namespace crossflow {
 namespace {

@@ -4,7 +4,7 @@
 
 #include <cmath>
 
-#include "tests/storage/test_support.hpp"
+#include "tests/support/storage_support.hpp"
 #include "tests/testbed/scenario/sample_scenario.hpp"
 
 namespace crossflow {

@@ -1,9 +1,9 @@
 // A small scenario in text form, whose files a test can replace.
 #pragma once
 
+#include "base/text/text_file.hpp"
 #include "testbed/scenario/scenario_reader.hpp"
-#include "tests/storage/test_support.hpp"
-#include "text/text_file.hpp"
+#include "tests/support/storage_support.hpp"
 
 namespace crossflow {
 

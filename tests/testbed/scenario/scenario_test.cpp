@@ -1,6 +1,6 @@
 #include <gmock/gmock.h>
 
-#include "crypto/sha256.hpp"
+#include "base/crypto/sha256.hpp"
 #include "testbed/scenario/fleet_layout.hpp"
 #include "testbed/scenario/generated_content.hpp"
 #include "tests/testbed/scenario/sample_scenario.hpp"

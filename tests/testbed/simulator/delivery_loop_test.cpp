@@ -1,16 +1,16 @@
-#include "releases/delivery_loop.hpp"
+#include "ground/releases/delivery_loop.hpp"
 
 #include <gmock/gmock.h>
 
 #include <set>
 
-#include "releases/product_events.hpp"
-#include "storage/naming/product_metadata.hpp"
-#include "storage/rollback_detection/guarded_store.hpp"
-#include "storage/store_backends/open_store.hpp"
+#include "base/naming/product_metadata.hpp"
+#include "ground/ledger/rollback_detection/guarded_store.hpp"
+#include "ground/ledger/store_backends/open_store.hpp"
+#include "ground/releases/product_events.hpp"
 #include "testbed/fault_trials/simulated_tenant.hpp"
 #include "testbed/simulated_disk/simulated_disk.hpp"
-#include "tests/storage/test_support.hpp"
+#include "tests/support/storage_support.hpp"
 
 namespace crossflow {
 namespace {

@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-#include "tests/storage/test_support.hpp"
+#include "tests/support/storage_support.hpp"
 
 namespace crossflow {
 namespace {

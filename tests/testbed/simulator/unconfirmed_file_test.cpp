@@ -1,6 +1,6 @@
 // A file that the spool has stored, although a failed sync has prevented its confirmation.
 #include "node/satellite/satellite_node.hpp"
-#include "storage/spool/pack_store.hpp"
+#include "satellite/spool/pack_store.hpp"
 #include "testbed/scenario/generated_content.hpp"
 #include "tests/testbed/simulator/test_scenario.hpp"
 

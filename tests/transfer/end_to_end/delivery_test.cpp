@@ -1,7 +1,7 @@
 // Intake, scheduling and delivery without faults.
 #include <gmock/gmock.h>
 
-#include "crypto/sha256.hpp"
+#include "base/crypto/sha256.hpp"
 #include "tests/transfer/transfer_network.hpp"
 
 namespace crossflow {

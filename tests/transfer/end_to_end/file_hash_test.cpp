@@ -1,5 +1,5 @@
 // The ground computes the SHA-256 that it signs, also for a file of several segments on several ground nodes.
-#include "crypto/sha256.hpp"
+#include "base/crypto/sha256.hpp"
 #include "tests/transfer/transfer_network.hpp"
 #include "transfer/source/content_copier.hpp"
 

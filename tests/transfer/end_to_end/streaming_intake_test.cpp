@@ -1,10 +1,10 @@
 // Files whose segments leave while the spool is still accepting them.
 #include <gmock/gmock.h>
 
+#include "base/wire/protobuf_bytes.hpp"
 #include "tests/transfer/transfer_network.hpp"
 #include "transfer/format/status_format.pb.h"
 #include "transfer/source/file_upload.hpp"
-#include "wire/protobuf_bytes.hpp"
 
 namespace crossflow {
 namespace {

@@ -1,10 +1,10 @@
 // The parsers of the transfer formats, and receipts that must not delete a file.
-#include "crypto/sha256.hpp"
+#include "base/crypto/sha256.hpp"
+#include "base/wire/protobuf_bytes.hpp"
 #include "tests/transfer/transfer_network.hpp"
 #include "transfer/format/receipt.hpp"
 #include "transfer/format/status_format.pb.h"
 #include "transfer/format/stream_header.hpp"
-#include "wire/protobuf_bytes.hpp"
 
 namespace crossflow {
 namespace {

@@ -1,4 +1,4 @@
-#include "storage/rollback_detection/guarded_store.hpp"
+#include "ground/ledger/rollback_detection/guarded_store.hpp"
 #include "tests/transfer/transfer_network.hpp"
 
 namespace crossflow {

@@ -1,1 +1,1 @@
-crossflow_add_tests(transfer_source crossflow_transfer_source crossflow_storage_spool_format_1 crossflow_simulated_disk)
+crossflow_add_tests(transfer_source crossflow_transfer_source crossflow_spool_format_1 crossflow_simulated_disk)

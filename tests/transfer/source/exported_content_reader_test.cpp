@@ -3,7 +3,7 @@
 
 #include <gmock/gmock.h>
 
-#include "tests/storage/spool/spool_fixture.hpp"
+#include "tests/satellite/spool/spool_fixture.hpp"
 
 namespace crossflow {
 namespace {

@@ -5,8 +5,8 @@
 
 #include <thread>
 
-#include "crypto/sha256.hpp"
-#include "tests/storage/spool/spool_fixture.hpp"
+#include "base/crypto/sha256.hpp"
+#include "tests/satellite/spool/spool_fixture.hpp"
 
 namespace crossflow {
 namespace {

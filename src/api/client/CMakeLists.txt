@@ -1,0 +1,1 @@
+crossflow_add_module(client crossflow_api crossflow_file_system)

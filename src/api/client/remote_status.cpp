@@ -1,0 +1,93 @@
+#include "api/client/remote_status.hpp"
+
+#include <nlohmann/json.hpp>
+#include <thread>
+
+#include "api/client/http_client.hpp"
+#include "api/client/report_text.hpp"
+#include "api/client/text_table.hpp"
+#include "api/common/url_encoding.hpp"
+#include "base/core/format_units.hpp"
+#include "base/core/json_text.hpp"
+
+namespace crossflow {
+namespace {
+
+using Json = nlohmann::ordered_json;
+
+/// A state of a later version counts as open.
+TransferStatus get_status(const Json& transfer) {
+  return {.key = {transfer.at("tenant"), transfer.at("file_id")},
+          .state = parse_transfer_state(transfer.value("state", "")).value_or(TransferState::Queued),
+          .failure_reason = transfer.at("failure_reason").is_null() ? "" : transfer.value("failure_reason", "")};
+}
+
+std::string format_details(const Json& transfer) {
+  const TransferStatus status = get_status(transfer);
+  const std::string heading = mask_control_characters(status.key.tenant + '/' + status.key.file_id) + '\n';
+  // The ledger's record of a cancellation has no other field.
+  if (transfer.value("node", "").empty()) return heading + fmt::format("  state  {}\n", to_string(status.state));
+  TextRows rows;
+  rows.push_back({"satellite", fmt::format("{}, as of {:.1f} s ago", transfer.value("node", ""),
+                                           transfer.at("age_s").get<double>())});
+  for (const char* field : {"name", "state"}) rows.push_back({field, transfer.value(field, "")});
+  if (!status.failure_reason.empty()) {
+    rows.push_back({"reason", status.failure_reason});
+  } else if (transfer.at("wait_reason").is_string()) {
+    rows.push_back({"reason", std::string(describe_wait_reason(transfer.value("wait_reason", "")))});
+  }
+  if (!transfer.value("priority", "").empty()) rows.push_back({"priority", transfer.value("priority", "")});
+  rows.push_back(
+      {"size", fmt::format("{} ({} sent, {} confirmed)", format_bytes(transfer.at("size_bytes")),
+                           format_bytes(transfer.at("sent_bytes")), format_bytes(transfer.at("confirmed_bytes")))});
+  rows.push_back({"accepted", transfer.value("accepted_time", "")});
+  return heading + format_text_table(rows, "  ");
+}
+
+Result<> print_transfer(HttpClient& client, const ClientOptions& client_options, const std::string& text,
+                        OptionalTime wait_deadline, CommandOutput& output) {
+  ASSIGN_OR_RETURN(Json transfers, find_remote_transfers(client, client_options.tenant, text));
+  const auto is_open = [](const Json& transfer) { return !is_final(get_status(transfer).state); };
+  while (wait_deadline && std::any_of(transfers.begin(), transfers.end(), is_open)) {
+    if (TimePoint::clock::now() >= *wait_deadline)
+      return make_error(ErrorCode::Unavailable, "--timeout has passed, and the satellite continues {}", text);
+    std::this_thread::sleep_for(kRetryDelay);
+    // An outage of the satellite or of the ground node does not end the wait.
+    if (Result<Json> update = find_remote_transfers(client, client_options.tenant, text))
+      transfers = std::move(*update);
+  }
+  for (const Json& transfer : transfers) {
+    output.print_text(client_options.prints_json ? dump_json(transfer) + '\n' : format_details(transfer));
+    if (wait_deadline) output.print_if_error(check_deliverable(get_status(transfer)));
+  }
+  return {};
+}
+
+}  // namespace
+
+Result<Json> parse_json_object(const std::string& text) {
+  Json json = Json::parse(text, nullptr, /*allow_exceptions=*/false);
+  if (!json.is_object()) return make_error(ErrorCode::Corrupt, "the node's response is not a JSON object");
+  return json;
+}
+
+Result<Json> find_remote_transfers(HttpClient& client, const std::string& default_tenant, const std::string& text) {
+  const std::size_t separator = text.find('/');
+  const std::string tenant = separator == std::string::npos ? default_tenant : text.substr(0, separator);
+  const std::string target =
+      fmt::format("/v1/fleet/transfers/{}?tenant={}", encode_url_component(text.substr(separator + 1)),
+                  encode_url_component(tenant));
+  ASSIGN_OR_RETURN(const Json response, client.send_get(target).and_then(parse_json_object));
+  if (!response.at("transfers").empty()) return response.at("transfers");
+  return make_error(ErrorCode::NotFound, "no satellite that is in contact has a transfer \"{}\"", text);
+}
+
+void print_remote_status(const ClientOptions& client_options, const TransferOptions& options, CommandOutput& output) {
+  HttpClient client(client_options.socket_path, 30s);
+  OptionalTime wait_deadline;
+  if (options.waits) wait_deadline = get_deadline(options.timeout_seconds).value_or(TimePoint::max());
+  for (const std::string& text : options.transfers)
+    output.print_if_error(print_transfer(client, client_options, text, wait_deadline, output));
+}
+
+}  // namespace crossflow

@@ -1,1 +1,0 @@
-crossflow_add_module(authority crossflow_storage_file_system)

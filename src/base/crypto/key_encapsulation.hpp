@@ -1,0 +1,18 @@
+// Authenticated key agreement in one message: AuthEncap and AuthDecap of DHKEM(P-256, HKDF-SHA256), RFC 9180.
+// Internal to this module.
+#pragma once
+
+#include "base/core/error.hpp"
+#include "base/crypto/key_update.hpp"
+#include "base/crypto/openssl_objects.hpp"
+
+namespace crossflow {
+
+/// Sets `encapsulation` to a new ephemeral public key. Fails unless both keys are on P-256.
+Result<TrafficSecret> encapsulate_secret(EVP_PKEY& recipient_public_key, EVP_PKEY& sender_private_key,
+                                         Bytes& encapsulation);
+/// Only the holder of the sender's or the recipient's private key can know the result.
+Result<TrafficSecret> decapsulate_secret(ByteView encapsulation, EVP_PKEY& recipient_private_key,
+                                         EVP_PKEY& sender_public_key);
+
+}  // namespace crossflow

@@ -1,0 +1,105 @@
+#include "base/crypto/x509_verifier.hpp"
+
+#include <openssl/err.h>
+
+#include <limits>
+
+#include "base/crypto/sha256.hpp"
+
+namespace crossflow {
+namespace {
+
+using namespace std::string_view_literals;
+
+constexpr std::size_t kMaxCachedSignerCount = 256;
+/// Indexed by SignaturePurpose. The zero byte keeps any label from being a prefix of another.
+constexpr std::string_view kPurposeLabels[] = {"crossflow receipt 1\0"sv, "crossflow release 1\0"sv,
+                                               "crossflow fleet document 1\0"sv, "crossflow command result 1\0"sv,
+                                               "crossflow command permit 1\0"sv};
+
+std::string_view get_name_entry(const X509_NAME* name, int attribute) {
+  const int index = X509_NAME_get_index_by_NID(name, attribute, -1);
+  if (index < 0) return {};
+  const ASN1_STRING* const text = X509_NAME_ENTRY_get_data(X509_NAME_get_entry(name, index));
+  return as_string_view({ASN1_STRING_get0_data(text), static_cast<std::size_t>(ASN1_STRING_length(text))});
+}
+
+}  // namespace
+
+Result<CertificateSubject> read_certificate_subject(const X509& certificate) {
+  const X509_NAME* const subject_name = X509_get_subject_name(&certificate);
+  const std::string_view name = get_name_entry(subject_name, NID_commonName);
+  std::uint64_t id = 0;
+  if (ASN1_INTEGER_get_uint64(&id, X509_get0_serialNumber(&certificate)) == 1 &&
+      id <= std::numeric_limits<NodeId>::max() && check_subject_name(name)) {
+    const std::string_view role_name = get_name_entry(subject_name, NID_organizationalUnitName);
+    if (auto subject = make_certificate_subject(static_cast<NodeId>(id), role_name, name)) return subject;
+  }
+  ERR_clear_error();
+  return make_error(ErrorCode::Unauthenticated,
+                    "the certificate does not state a name, role and node ID; create one with 'crossflow keys issue'");
+}
+
+Digest compute_signed_digest(SignaturePurpose purpose, ByteView message) {
+  // A DTLS 1.2 responder signs 32 bytes that the unauthenticated initiator chose, then 32 random bytes of its own. As
+  // in TLS 1.3, a constant 64-byte prefix keeps such a signature from being valid here.
+  Sha256 hash;
+  hash.update(as_byte_view(std::string(64, ' ')));
+  hash.update(as_byte_view(kPurposeLabels[static_cast<std::size_t>(purpose)]));
+  hash.update(message);
+  return hash.finish();
+}
+
+X509Verifier::X509Verifier(X509& ca_certificate) : store_(own_object(X509_STORE_new())) {
+  CROSSFLOW_CHECK(X509_STORE_add_cert(store_.get(), &ca_certificate) == 1);
+  CROSSFLOW_CHECK(X509_STORE_set_flags(store_.get(), X509_V_FLAG_NO_CHECK_TIME) == 1);
+}
+
+Result<CertificateSubject> X509Verifier::verify_certificate(X509& certificate) const {
+  const auto context = own_object(X509_STORE_CTX_new());
+  CROSSFLOW_CHECK(X509_STORE_CTX_init(context.get(), store_.get(), &certificate, nullptr) == 1);
+  if (X509_verify_cert(context.get()) != 1) {
+    ERR_clear_error();
+    return make_error(ErrorCode::Unauthenticated, "the certificate was not issued by the configured CA ({})",
+                      X509_verify_cert_error_string(X509_STORE_CTX_get_error(context.get())));
+  }
+  return read_certificate_subject(certificate);
+}
+
+Result<X509Verifier::Signer> X509Verifier::get_signer(ByteView certificate) const {
+  {
+    const std::lock_guard lock(mutex_);
+    const auto entry = signer_cache_.find(as_string_view(certificate));
+    if (entry != signer_cache_.end()) return entry->second;
+  }
+  const std::uint8_t* position = certificate.data();
+  const auto length = static_cast<long>(std::min(certificate.size(), kMaxCertificateBytes));
+  const OpensslPointer<X509> parsed(d2i_X509(nullptr, &position, length));
+  if (!parsed || position != certificate.data() + certificate.size()) {
+    ERR_clear_error();
+    return make_error(ErrorCode::Unauthenticated, "the signer's certificate ({} bytes) is malformed",
+                      certificate.size());
+  }
+  ASSIGN_OR_RETURN(CertificateSubject subject, verify_certificate(*parsed));
+  Signer signer{std::move(subject), own_object(X509_get_pubkey(parsed.get()))};
+  const std::lock_guard lock(mutex_);
+  if (signer_cache_.size() == kMaxCachedSignerCount) signer_cache_.clear();
+  signer_cache_.emplace(as_string_view(certificate), signer);
+  return signer;
+}
+
+Result<CertificateSubject> X509Verifier::verify_signature(SignaturePurpose purpose, ByteView message,
+                                                          ByteView signature, ByteView certificate) const {
+  ASSIGN_OR_RETURN(const Signer signer, get_signer(certificate));
+  const Digest digest = compute_signed_digest(purpose, message);
+  const auto context = own_object(EVP_PKEY_CTX_new(signer.public_key.get(), nullptr));
+  if (EVP_PKEY_verify_init(context.get()) != 1 ||
+      EVP_PKEY_verify(context.get(), signature.data(), signature.size(), digest.data(), digest.size()) != 1) {
+    ERR_clear_error();
+    return make_error(ErrorCode::Unauthenticated, "the signature of {} does not match the message",
+                      signer.subject.identity.name);
+  }
+  return signer.subject;
+}
+
+}  // namespace crossflow

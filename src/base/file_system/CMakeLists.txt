@@ -1,0 +1,1 @@
+crossflow_add_module(file_system crossflow_crypto Threads::Threads)

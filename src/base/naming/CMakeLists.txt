@@ -1,0 +1,1 @@
+crossflow_add_module(naming crossflow_base nlohmann_json::nlohmann_json)

@@ -1,0 +1,46 @@
+// The executable with every role and every command.
+#include "cli/flight/flight_commands.hpp"
+#include "cli/ground/ground_commands.hpp"
+#include "cli/testbed/testbed_commands.hpp"
+#include "daemon/process/daemon.hpp"
+#include "ground/releases/store_access.hpp"
+#include "ground/service/ground_services.hpp"
+#include "satellite/service/satellite_service.hpp"
+#include "testbed/baselines/baselines.hpp"
+#include "testbed/emulated_network/link_emulation.hpp"
+
+int main(int argument_count, char** arguments) {
+  using namespace crossflow;
+  const std::unique_ptr<LinkEmulation> emulation = make_link_emulation();
+  const RoleFactory open_observed_ground_service = [&](const RoleEnvironment& environment) {
+    return emulation->open_observer().and_then(std::bind_front(open_ground_service, std::cref(environment)));
+  };
+  const RoleFactory open_logged_satellite_service = [&](const RoleEnvironment& environment) {
+    return emulation->open_intake_observer(environment.configuration.node.spool_bytes)
+        .and_then(std::bind_front(open_observed_satellite_service, std::cref(environment)));
+  };
+  const DaemonComponents components{.role_factories = {{Role::Satellite, open_logged_satellite_service},
+                                                       {Role::Station, open_station_service},
+                                                       {Role::Ground, open_observed_ground_service}},
+                                    .network_driver = *emulation,
+                                    .baselines = &kBaselines};
+
+  return run_command_line("crossflow", argument_count, arguments, [&](CLI::App& app, int& exit_code) {
+    add_node_commands(app, exit_code, components);
+    add_client_commands(app, exit_code);
+    add_tenant_commands(app, exit_code, grant_store_access);
+
+    add_releases_commands(app, exit_code);
+    add_store_commands(app, exit_code);
+    add_fleet_commands(app, exit_code);
+    add_inventory_commands(app, exit_code);
+    add_keys_commands(app, exit_code);
+    add_policy_commands(app, exit_code);
+    add_plan_commands(app, exit_code);
+
+    add_emulate_commands(app, exit_code);
+    add_simulate_commands(app, exit_code);
+    add_scenario_commands(app, exit_code);
+    add_report_commands(app, exit_code);
+  });
+}

@@ -1,1 +1,0 @@
-crossflow_add_module(client crossflow_api crossflow_storage_file_system)

@@ -1,1 +1,0 @@
-crossflow_add_module(daemon_satellite crossflow_daemon_process crossflow_daemon_watch crossflow_node_satellite)

@@ -1,1 +1,0 @@
-crossflow_add_module(daemon_watch crossflow_daemon_runtime)

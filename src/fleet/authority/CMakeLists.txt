@@ -1,0 +1,1 @@
+crossflow_add_module(authority crossflow_file_system)

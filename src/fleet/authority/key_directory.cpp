@@ -1,0 +1,203 @@
+#include "fleet/authority/key_directory.hpp"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+
+#include <algorithm>
+
+#include "base/core/posix.hpp"
+#include "base/crypto/key_generation.hpp"
+#include "base/crypto/pem_file.hpp"
+#include "base/crypto/revocation_list.hpp"
+#include "base/crypto/x509_verifier.hpp"
+#include "base/file_system/file_system.hpp"
+
+namespace crossflow {
+namespace {
+
+using Durability = KeyDirectory::Durability;
+using std::filesystem::path;
+
+constexpr std::string_view kAuthorityName = "ca";
+constexpr std::string_view kIssuedDirectory = "issued";
+/// Operators have their own range, so that node IDs are small and consecutive.
+constexpr NodeId kFirstOperatorId = 4'000'000'000;
+constexpr mode_t kPrivateMode = 0600;
+constexpr mode_t kPublicMode = 0644;
+
+tl::unexpected<Error> make_file_error(std::string_view action, const path& file, int error_number) {
+  if (error_number == EEXIST) {
+    return make_error(ErrorCode::AlreadyExists, "{} already exists and is never overwritten", file.string());
+  }
+  return make_error(ErrorCode::Io, "cannot {} {}: {}", action, file.string(),
+                    std::generic_category().message(error_number));
+}
+
+Result<> write_new_file(const path& file, std::string_view text, mode_t mode, Durability durability) {
+  const FileDescriptor descriptor(::open(file.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, mode));
+  if (!descriptor) return make_file_error("create", file, errno);
+  errno = ENOSPC;  // The cause of a short write, which sets no error number.
+  if (::write(descriptor.get(), text.data(), text.size()) == std::ssize(text) &&
+      (durability == Durability::Unsynced || ::fsync(descriptor.get()) == 0)) {
+    return {};
+  }
+  const auto error = make_file_error("write", file, errno);
+  ::unlink(file.c_str());
+  return error;
+}
+
+Result<> sync_directory(const path& directory, Durability durability) {
+  return durability == Durability::Unsynced ? Result<>() : get_posix_file_system().sync_directory(directory);
+}
+
+Result<> create_private_directory(const path& directory) {
+  std::error_code error;
+  if (std::filesystem::create_directories(directory, error)) {
+    std::filesystem::permissions(directory, std::filesystem::perms::owner_all, error);
+  }
+  if (error) return make_file_error("create", directory, error.value());
+  return {};
+}
+
+Result<> check_files_absent(const CredentialFiles& files) {
+  for (const path& file : {files.private_key, files.certificate}) {
+    struct stat status{};
+    if (::lstat(file.c_str(), &status) == 0) return make_file_error("create", file, EEXIST);
+  }
+  return {};
+}
+
+Result<> write_key_pair(const CredentialFiles& files, std::string_view certificate, std::string_view private_key,
+                        Durability durability) {
+  RETURN_IF_ERROR(write_new_file(files.private_key, private_key, kPrivateMode, durability));
+  RETURN_IF_ERROR(write_new_file(files.certificate, certificate, kPublicMode, durability));
+  return sync_directory(files.certificate.parent_path(), durability);
+}
+
+}  // namespace
+
+CredentialFiles get_credential_files(const path& directory, std::string_view name) {
+  return {directory / fmt::format("{}.crt", kAuthorityName), directory / fmt::format("{}.crt", name),
+          directory / fmt::format("{}.key", name)};
+}
+
+Result<std::vector<CertificateSubject>> list_issued_subjects(const path& directory) {
+  std::error_code error;
+  std::vector<CertificateSubject> subjects;
+  for (std::filesystem::directory_iterator entry(directory / kIssuedDirectory, error), end; !error && entry != end;
+       entry.increment(error)) {
+    if (entry->path().extension() != ".crt") continue;
+    // An empty file is a reservation: its command is still running, or ended before it wrote the key.
+    if (std::error_code size_error; entry->file_size(size_error) == 0) continue;
+    ASSIGN_OR_RETURN(const std::string pem, read_certificate_file(entry->path()));
+    ASSIGN_OR_RETURN(const auto certificate, parse_certificate_pem(pem));
+    ASSIGN_OR_RETURN(subjects.emplace_back(), read_certificate_subject(*certificate));
+  }
+  if (error) {
+    return make_error(ErrorCode::InvalidArgument,
+                      "{} is not a key directory ({}); create one with 'crossflow keys init'", directory.string(),
+                      error.message());
+  }
+  std::ranges::sort(subjects, {}, [](const CertificateSubject& subject) { return subject.identity.id; });
+  return subjects;
+}
+
+Result<std::vector<IssuedKey>> list_issued_keys(const path& directory) {
+  ASSIGN_OR_RETURN(const auto subjects, list_issued_subjects(directory));
+  ASSIGN_OR_RETURN(
+      const RevocationTimes revocations,
+      read_certificate_file(get_credential_files(directory, kAuthorityName).certificate).and_then(parse_revocations));
+  std::vector<IssuedKey> keys;
+  keys.reserve(subjects.size());
+  for (const CertificateSubject& subject : subjects)
+    keys.push_back({subject, revocations.contains(subject.identity.id)});
+  return keys;
+}
+
+KeyDirectory::KeyDirectory(path directory, CertificateAuthority authority, Durability durability)
+    : directory_(std::move(directory)),
+      authority_(std::move(authority)),
+      durability_(durability),
+      next_node_id_(1),
+      next_operator_id_(kFirstOperatorId) {}
+
+Result<KeyDirectory> KeyDirectory::create(const path& directory, Durability durability) {
+  const CredentialFiles files = get_credential_files(directory, kAuthorityName);
+  RETURN_IF_ERROR(check_files_absent(files));
+  RETURN_IF_ERROR(create_private_directory(directory));
+  RETURN_IF_ERROR(create_private_directory(directory / kIssuedDirectory));
+  const auto authority = CertificateAuthority::create();
+  RETURN_IF_ERROR(write_key_pair(files, authority.get_certificate_pem(), authority.get_private_key_pem(), durability));
+  RETURN_IF_ERROR(sync_directory(directory / "..", durability));
+  KeyDirectory keys(directory, authority, durability);
+  RETURN_IF_ERROR(keys.issue_credentials({{0, Role::Ground, std::string(kDefaultOperatorName)}, /*is_operator=*/true}));
+  return keys;
+}
+
+Result<KeyDirectory> KeyDirectory::open(const path& directory) {
+  ASSIGN_OR_RETURN(const auto subjects, list_issued_subjects(directory));
+  const CredentialFiles files = get_credential_files(directory, kAuthorityName);
+  ASSIGN_OR_RETURN(const std::string certificate, read_certificate_file(files.certificate));
+  ASSIGN_OR_RETURN(const std::string private_key, read_private_key_file(files.private_key));
+  auto authority = CertificateAuthority::parse(certificate, private_key);
+  if (!authority) {
+    return make_error(ErrorCode::InvalidArgument, "{}: {}", files.certificate.string(), authority.error().message);
+  }
+  KeyDirectory keys(directory, std::move(*authority), Durability::Synced);
+  for (const CertificateSubject& subject : subjects) keys.get_next_id(subject) = subject.identity.id + 1;
+  return keys;
+}
+
+NodeId& KeyDirectory::get_next_id(const CertificateSubject& subject) {
+  return subject.is_operator ? next_operator_id_ : next_node_id_;
+}
+
+Result<> KeyDirectory::check_new_name(std::string_view name) const {
+  RETURN_IF_ERROR(check_subject_name(name));
+  return check_files_absent(get_credential_files(directory_, name));
+}
+
+Result<NodeIdentity> KeyDirectory::issue_credentials(CertificateSubject subject) {
+  RETURN_IF_ERROR(check_new_name(subject.identity.name));
+  const PemKeyPair key = generate_key_pair();
+  ASSIGN_OR_RETURN(const std::string certificate, issue_certificate(subject, key.public_key));
+  RETURN_IF_ERROR(write_key_pair(get_credential_files(directory_, subject.identity.name), certificate, key.private_key,
+                                 durability_));
+  return subject.identity;
+}
+
+Result<std::string> KeyDirectory::issue_certificate(CertificateSubject& subject, std::string_view public_key_pem) {
+  const bool is_id_automatic = subject.identity.id == 0;
+  while (true) {
+    if (is_id_automatic) subject.identity.id = get_next_id(subject)++;
+    ASSIGN_OR_RETURN(std::string certificate, authority_.issue_certificate(subject, public_key_pem));
+    const path record = directory_ / kIssuedDirectory / fmt::format("{}.crt", subject.identity.id);
+    const Result<> reservation = write_new_file(record, certificate, kPublicMode, durability_);
+    if (is_id_automatic && !reservation && reservation.error().code == ErrorCode::AlreadyExists) continue;
+    RETURN_IF_ERROR(reservation);
+    RETURN_IF_ERROR(sync_directory(record.parent_path(), durability_));
+    return certificate;
+  }
+}
+
+Result<std::unique_ptr<Credentials>> KeyDirectory::issue_revocation_signer() const {
+  const CertificateSubject subject{{kRevocationSignerId, Role::Ground, std::string(kAuthorityName)},
+                                   /*is_operator=*/true};
+  return authority_.issue_credentials(subject).and_then(make_credentials);
+}
+
+Result<> KeyDirectory::record_revocation(const NodeIdentity& identity, WallTime now) const {
+  const path file = get_credential_files(directory_, kAuthorityName).certificate;
+  ASSIGN_OR_RETURN(const std::string text, read_certificate_file(file));
+  ASSIGN_OR_RETURN(const RevocationTimes revocations, parse_revocations(text));
+  if (revocations.contains(identity.id)) return {};
+  const std::string line = (text.ends_with('\n') ? "" : "\n") + format_revocation(identity, now);
+  const FileDescriptor descriptor(::open(file.c_str(), O_WRONLY | O_APPEND | O_CLOEXEC));
+  if (descriptor) errno = ENOSPC;  // The cause of a short write.
+  if (descriptor && ::write(descriptor.get(), line.data(), line.size()) == std::ssize(line) &&
+      ::fsync(descriptor.get()) == 0)
+    return {};
+  return make_file_error("add the published revocation to", file, errno);
+}
+
+}  // namespace crossflow

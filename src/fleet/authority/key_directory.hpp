@@ -1,0 +1,61 @@
+// The operator's CA and the keys that it issued, as files.
+#pragma once
+
+#include <filesystem>
+#include <string_view>
+#include <vector>
+
+#include "base/core/time.hpp"
+#include "fleet/authority/certificate_authority.hpp"
+
+namespace crossflow {
+
+inline constexpr std::string_view kDefaultOperatorName = "operator";
+
+/// Returns the paths ca.crt, NAME.crt and NAME.key in `directory`.
+CredentialFiles get_credential_files(const std::filesystem::path& directory, std::string_view name);
+/// Returns every subject that the CA in `directory` has issued, ordered by ID. Does not need the CA's private key.
+Result<std::vector<CertificateSubject>> list_issued_subjects(const std::filesystem::path& directory);
+
+struct IssuedKey {
+  CertificateSubject subject;
+  bool is_revoked = false;  ///< According to ca.crt.
+};
+Result<std::vector<IssuedKey>> list_issued_keys(const std::filesystem::path& directory);
+
+/// Holds ca.crt, ca.key, NAME.crt and NAME.key for each subject, and issued/ID.crt, whose exclusive creation keeps IDs
+/// unique even between concurrent commands. Keys have mode 0600. No file is ever overwritten.
+class KeyDirectory {
+ public:
+  /// Skipping fsync saves seconds for a whole fleet but can lose keys in a power failure: use it only for the
+  /// temporary keys of a test run (journal/link-security.md).
+  enum class Durability : std::uint8_t { Synced, Unsynced };
+
+  /// Creates `directory` (mode 0700) if needed, a CA, and an operator key named kDefaultOperatorName.
+  static Result<KeyDirectory> create(const std::filesystem::path& directory,
+                                     Durability durability = Durability::Synced);
+  static Result<KeyDirectory> open(const std::filesystem::path& directory);
+
+  /// Fails if `name` is invalid or already has a key or certificate file.
+  [[nodiscard]] Result<> check_new_name(std::string_view name) const;
+  /// Writes a new key and certificate. An `identity.id` of 0 selects the next unused ID; node IDs start at 1.
+  Result<NodeIdentity> issue_credentials(CertificateSubject subject);
+  /// Records and returns the PEM certificate for a key that its holder has generated. Replaces an ID of 0 as above.
+  Result<std::string> issue_certificate(CertificateSubject& subject, std::string_view public_key_pem);
+  /// Returns operator credentials with kRevocationSignerId, which exist only in memory.
+  [[nodiscard]] Result<std::unique_ptr<Credentials>> issue_revocation_signer() const;
+  /// Appends to ca.crt, so that a node that is installed later knows the revocation before its first link.
+  Result<> record_revocation(const NodeIdentity& identity, WallTime now) const;
+
+ private:
+  KeyDirectory(std::filesystem::path directory, CertificateAuthority authority, Durability durability);
+  NodeId& get_next_id(const CertificateSubject& subject);
+
+  std::filesystem::path directory_;
+  CertificateAuthority authority_;
+  Durability durability_;
+  NodeId next_node_id_;
+  NodeId next_operator_id_;
+};
+
+}  // namespace crossflow

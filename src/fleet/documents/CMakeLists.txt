@@ -1,0 +1,2 @@
+find_package(Boost REQUIRED)
+crossflow_add_module(fleet_documents crossflow_fleet_channel crossflow_file_system crossflow_naming Boost::headers)

@@ -1,0 +1,1 @@
+crossflow_add_module(operations crossflow_authority crossflow_client crossflow_commands crossflow_store crossflow_telemetry)

@@ -1,0 +1,61 @@
+// The ground nodes' common record of commands, in the delivery store (docs/operations.md).
+#pragma once
+
+#include <deque>
+
+#include "fleet/operations/command_record.hpp"
+
+namespace crossflow {
+
+class StoreBackend;
+
+/// Runs a function on the records of the fleet's store. Blocking and thread-safe. Fails if the store is refused, or if
+/// it may have been absent while the function ran.
+using StoreAccess = std::function<Result<>(const std::function<Result<>(StoreBackend&)>&)>;
+
+struct LogUpdate {
+  /// The entries describe the whole log, and not only what follows the previous update.
+  bool is_complete = false;
+  /// The store is the one of the previous update, but the log has gaps, or ends earlier than it did.
+  bool has_lost_entries = false;
+  /// The log ends so much earlier that empty entries do not fill all of the lost indices.
+  bool has_unfilled_indices = false;
+  bool has_appended = false;  ///< False if the append must be repeated.
+  std::vector<operations::LogEntry> entries;
+  std::vector<Error> errors;  ///< One for each entry that is skipped because of damage.
+};
+
+/// One reader's position in the log. Calls block, and must not overlap.
+///
+/// Entries are numbered, and appended by an exclusive create. A snapshot makes all earlier entries obsolete, and those
+/// are removed in ascending order. So if the last entry that a reader knew is still unchanged after a read, nothing
+/// that follows it has been removed, and the store has not been restored.
+class CommandLog {
+ public:
+  /// The suffix of `directory` is the format version.
+  explicit CommandLog(std::string directory) : directory_(std::move(directory)) {}
+
+  /// Tries to append `entry`, if any, and returns the durable entries that this reader has not seen.
+  Result<LogUpdate> exchange_entries(StoreBackend& backend, const std::optional<operations::LogEntry>& entry);
+  /// Returns true if the next entry should be a snapshot.
+  [[nodiscard]] bool needs_snapshot() const;
+
+ private:
+  [[nodiscard]] std::string get_key(std::uint64_t index) const;
+  Result<std::deque<std::uint64_t>> list_indices(StoreBackend& backend) const;
+  Result<bool> has_last_entry(StoreBackend& backend) const;
+  Result<LogUpdate> read_all_entries(StoreBackend& backend);
+  void accept_entry(std::uint64_t index, const std::string& text, LogUpdate& update);
+  Result<> remove_obsolete_entries(StoreBackend& backend);
+
+  std::string directory_;
+  std::uint64_t last_index_ = 0;  // 0 until an entry has been read.
+  std::uint64_t last_hash_ = 0;
+  std::uint64_t snapshot_index_ = 0;
+  // A restore that is in progress may still overwrite the entries up to this index, so they are appended empty.
+  std::uint64_t lost_index_ = 0;
+  std::uint64_t store_id_ = 0;                                 // At the latest read of the whole log.
+  std::optional<std::deque<std::uint64_t>> obsolete_indices_;  // nullopt until they are listed.
+};
+
+}  // namespace crossflow

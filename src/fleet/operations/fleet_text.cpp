@@ -1,0 +1,153 @@
+#include "fleet/operations/fleet_text.hpp"
+
+#include <fmt/format.h>
+
+#include <cmath>
+#include <nlohmann/json.hpp>
+#include <sstream>
+
+#include "api/client/text_table.hpp"
+#include "base/core/format_units.hpp"
+
+namespace crossflow {
+namespace {
+
+using Json = nlohmann::ordered_json;
+
+/// Returns "-" for null.
+std::string get_cell(const Json& object, const char* field) {
+  const Json& value = object.at(field);
+  if (value.is_number_unsigned()) return std::to_string(value.get<std::uint64_t>());
+  return value.is_null() ? "-" : value.get<std::string>();
+}
+
+std::string get_rate_cell(const Json& object, const char* field) {
+  return format_rate(Rate::from_bytes_per_second(object.at(field)));
+}
+
+std::string get_duration_cell(const Json& object, const char* field) {
+  if (object.at(field).is_null()) return "-";
+  const double seconds = object.at(field);
+  if (seconds < 120) return fmt::format("{:.{}f} s", seconds, seconds < 10 ? 1 : 0);
+  return seconds < 7200 ? fmt::format("{:.0f} min", seconds / 60) : fmt::format("{:.0f} h", seconds / 3600);
+}
+
+std::string get_percent_cell(const Json& object, const char* part_field, const char* whole_field) {
+  if (object.at(whole_field).is_null() || object.at(whole_field) == 0) return "-";
+  return fmt::format("{:.0f}%", std::floor(100 * object.value(part_field, 0.0) / object.value(whole_field, 0.0)));
+}
+
+std::string format_faults(const Json& node) {
+  std::string text;
+  for (const Json& fault : node.at("faults")) {
+    text += mask_control_characters(fmt::format("FAULT {} {}: {}", get_cell(node, "name"), get_cell(fault, "component"),
+                                                get_cell(fault, "message"))) +
+            '\n';
+  }
+  return text;
+}
+
+std::string format_node_table(const Json& nodes) {
+  TextRows rows{{"NODE", "ROLE", "AGE", "HOPS", "LINKS", "SPOOL", "USED", "FULL_IN", "OPEN", "VERSION"}};
+  std::string faults;
+  for (const Json& node : nodes) {
+    const bool is_satellite = node.at("role") == "satellite";
+    rows.push_back({get_cell(node, "name"), get_cell(node, "role"),
+                    get_duration_cell(node, "age_s") + (node.at("is_stale") ? " STALE" : ""),
+                    get_cell(node, "hop_distance"),
+                    get_cell(node, "session_count") + '/' + get_cell(node, "port_count"),
+                    is_satellite ? format_bytes(node.at("spool_used_bytes")) : "-",
+                    get_percent_cell(node, "spool_used_bytes", "spool_capacity_bytes"),
+                    get_duration_cell(node, "seconds_until_full"),
+                    is_satellite ? get_cell(node, "open_transfers") : "-", get_cell(node, "version")});
+    faults += format_faults(node);
+  }
+  return format_text_table(rows) + faults;
+}
+
+std::string format_links(const Json& links) {
+  TextRows rows{{"PORT", "PEER", "STATE", "CAPACITY", "SENDING", "LOSS", "ROUND_TRIP"}};
+  for (const Json& link : links) {
+    const std::string port = std::to_string(rows.size() - 1);
+    if (link.at("peer_id").is_null()) {
+      rows.push_back({port, "-", "down", "-", "-", "-", "-"});
+      continue;
+    }
+    rows.push_back({port, link.at("peer").is_null() ? "id:" + get_cell(link, "peer_id") : get_cell(link, "peer"),
+                    link.at("is_usable") ? "up" : "unusable", get_rate_cell(link, "capacity_bytes_per_second"),
+                    get_rate_cell(link, "sent_bytes_per_second"),
+                    fmt::format("{:.1f}%", 100 * link.value("loss_ratio", 0.0)),
+                    fmt::format("{:.1f} ms", 1000 * link.value("round_trip_seconds", 0.0))});
+  }
+  return format_text_table(rows);
+}
+
+}  // namespace
+
+std::string format_fleet_nodes(const Json& response) { return format_node_table(response.at("nodes")); }
+
+std::string format_fleet_node(const Json& node) {
+  std::string text = format_node_table(Json::array({node}));
+  text += fmt::format("\nID {}, running for {}, policy version {}, plan version {}, {} revocations\n\n",
+                      get_cell(node, "id"), get_duration_cell(node, "uptime_s"), get_cell(node, "policy_version"),
+                      get_cell(node, "plan_version"), get_cell(node, "revocation_count"));
+  text += format_links(node.at("links"));
+  if (!node.at("tenants").empty()) text += '\n' + format_fleet_tenants(node);
+  if (!node.at("errors").empty()) text += "\nRecent errors:\n";
+  for (const Json& line : node.at("errors")) text += mask_control_characters(line) + '\n';
+  return text;
+}
+
+std::string format_fleet_tenants(const Json& response) {
+  TextRows rows{{"TENANT", "SPOOL", "UNSENT", "SHARE", "SENDING"}};
+  for (const Json& tenant : response.at("tenants")) {
+    rows.push_back({get_cell(tenant, "tenant"), format_bytes(tenant.at("spool_bytes")),
+                    format_bytes(tenant.at("unsent_bytes")), get_rate_cell(tenant, "share_bytes_per_second"),
+                    get_rate_cell(tenant, "sent_bytes_per_second")});
+  }
+  return format_text_table(rows);
+}
+
+std::string format_fleet_transfers(const Json& response) {
+  TextRows rows{{"NODE", "AGE", "STATE", "SIZE", "SENT", "PRIORITY", "WAIT_REASON", "TENANT/FILE_ID", "NAME"}};
+  for (const Json& transfer : response.at("transfers")) {
+    rows.push_back({get_cell(transfer, "node"), get_duration_cell(transfer, "age_s"), get_cell(transfer, "state"),
+                    format_bytes(transfer.at("size_bytes")), get_percent_cell(transfer, "sent_bytes", "size_bytes"),
+                    get_cell(transfer, "priority"), get_cell(transfer, "wait_reason"),
+                    get_cell(transfer, "tenant") + '/' + get_cell(transfer, "file_id"), get_cell(transfer, "name")});
+  }
+  std::string text = format_text_table(rows);
+  if (response.at("match_count") != response.at("transfers").size())
+    text += fmt::format("{} transfers match; raise --limit to list all.\n", get_cell(response, "match_count"));
+  if (response.at("unlisted_count") != 0) {
+    text += fmt::format(
+        "Telemetry has no room for {} open transfers of all tenants and states, so up to that many more "
+        "match; 'crossflow status FILE_ID' finds each.\n",
+        get_cell(response, "unlisted_count"));
+  }
+  return text;
+}
+
+std::string format_commands(const Json& response) {
+  TextRows rows{{"ID", "NODE", "STATE", "UPLOADED", "ISSUED", "SIGNER", "COMMAND"}};
+  for (const Json& command : response.at("commands")) {
+    rows.push_back({get_cell(command, "id"), get_cell(command, "node"), get_cell(command, "state"),
+                    get_percent_cell(command, "uploaded_bytes", "size_bytes"), get_cell(command, "issue_time"),
+                    get_cell(command, "signer"), get_cell(command, "description")});
+  }
+  return format_text_table(rows);
+}
+
+std::string format_command_result(const Json& status) {
+  if (status.at("output").is_null()) {
+    return fmt::format("{}: command {} {}\n", get_cell(status, "node"), get_cell(status, "id"),
+                       get_cell(status, "state"));
+  }
+  std::string text;
+  std::istringstream lines(get_cell(status, "output"));
+  for (std::string line; std::getline(lines, line);)
+    text += fmt::format("{}: {}\n", get_cell(status, "node"), mask_control_characters(line));
+  return text;
+}
+
+}  // namespace crossflow

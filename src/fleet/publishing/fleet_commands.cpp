@@ -1,0 +1,393 @@
+#include "fleet/publishing/fleet_commands.hpp"
+
+#include <fmt/format.h>
+#include <fmt/ranges.h>
+
+#include <nlohmann/json.hpp>
+
+#include "api/client/http_client.hpp"
+#include "api/client/remote_status.hpp"
+#include "api/client/text_table.hpp"
+#include "base/core/format_units.hpp"
+#include "fleet/authority/key_directory.hpp"
+#include "fleet/documents/plan_amendment.hpp"
+#include "fleet/documents/policy_replica.hpp"
+#include "fleet/publishing/plan_check.hpp"
+
+namespace crossflow {
+namespace {
+
+using Json = nlohmann::ordered_json;
+
+constexpr Duration kTimeout = 120s;
+constexpr const char* kPolicyDocumentsPath = "/v1/fleet/policy-documents";
+constexpr std::size_t kChunksPerRequest = 256;
+
+Result<Json> fetch_report(HttpClient& client) { return client.send_get("/v1/fleet").and_then(parse_json_object); }
+
+/// Returns the epoch if the node's release does not report its time.
+WallTime get_node_time(const Json& report) { return WallTime(report.value("time_ms", std::int64_t{0}) * 1ms); }
+
+/// Returns the later of the node's time and the workstation's, so that a slow workstation cannot backdate a revocation.
+WallTime get_fleet_time(const Json& report) {
+  return std::max<WallTime>(WallTime::clock::now(), get_node_time(report));
+}
+
+/// Returns the epoch if the ground node `id` has released no file into a readable store. Warns about any other store.
+WallTime fetch_latest_release_time(HttpClient& client, NodeId id) {
+  const Result<Json> response =
+      client.send_get(fmt::format("/v1/fleet/latest-release?node_id={}", id)).and_then(parse_json_object);
+  const std::string error = response ? response->value("store_error", "") : response.error().message;
+  if (!error.empty()) {
+    fmt::print(stderr,
+               "crossflow: warning: if the clock of ID {0} was ahead, its last releases can count as signed after the "
+               "revocation; if 'crossflow releases verify' shows that, correct the revocation's date in ca.crt. Their "
+               "dates were not read: {1}\n",
+               id, mask_control_characters(error));
+  }
+  const std::uint64_t time_ms = response ? response->value("time_ms", std::uint64_t{0}) : 0;
+  return std::chrono::ceil<std::chrono::seconds>(
+      WallTime(std::chrono::milliseconds(std::min(time_ms, kMaxPlanTimeMs))));
+}
+
+Result<std::vector<Bytes>> fetch_policy_documents(HttpClient& client) {
+  ASSIGN_OR_RETURN(const std::string encoded, client.send_get(kPolicyDocumentsPath));
+  return decode_document_list(as_byte_view(encoded));
+}
+
+Result<PolicyReplica> fetch_replica(HttpClient& client, const SignatureVerifier& verifier) {
+  ASSIGN_OR_RETURN(const std::vector<Bytes> documents, fetch_policy_documents(client));
+  PolicyReplica replica(verifier);
+  replica.merge_documents(documents);  // Skips the settings of operators whose revocation the node lacks.
+  return replica;
+}
+
+/// Stops at the first chunk that the node cannot supply.
+std::vector<Bytes> fetch_plan_chunks(HttpClient& client) {
+  std::vector<Bytes> chunks;
+  while (const auto chunk = client.send_get(fmt::format("/v1/fleet/plan-chunks?index={}", chunks.size())))
+    chunks.push_back(to_bytes(as_byte_view(*chunk)));
+  return chunks;
+}
+
+Result<> post_documents(HttpClient& client, const char* path, std::span<const Bytes> documents) {
+  RETURN_IF_ERROR(client.send_post(path, as_string_view(encode_document_list(documents))));
+  return {};
+}
+
+/// What to do with a change that the delivery store has not ordered.
+enum class UnorderedPublication : std::uint8_t { Never, WithoutStore, AlsoAfterConflict };
+
+Result<> post_policy_documents(HttpClient& client, std::span<const Bytes> documents, UnorderedPublication unordered) {
+  const Result<Json> logged = client.send_post("/v1/fleet/policy-log", as_string_view(encode_document_list(documents)))
+                                  .and_then(parse_json_object);
+  // A ground node of an earlier version only logs the documents.
+  if (logged)
+    return logged->value("is_published", false) ? Result<>() : post_documents(client, kPolicyDocumentsPath, documents);
+  const Error& error = logged.error();
+  const bool is_refused = error.code == ErrorCode::InvalidArgument || error.code == ErrorCode::Unauthenticated ||
+                          (error.code == ErrorCode::Conflict && unordered != UnorderedPublication::AlsoAfterConflict);
+  if (is_refused) return tl::make_unexpected(error);
+  const bool has_log = error.code != ErrorCode::NotFound;
+  if (unordered == UnorderedPublication::Never && !has_log) {
+    return make_error(ErrorCode::InvalidArgument,
+                      "the node has no policy log; use the socket of an upgraded ground node, or add --unordered");
+  }
+  if (unordered == UnorderedPublication::Never) {
+    return make_error(error.code,
+                      "the change is not confirmed, and applies only if the delivery store has recorded it; repeat it "
+                      "later, or add --unordered: {}",
+                      error.message);
+  }
+  RETURN_IF_ERROR(post_documents(client, kPolicyDocumentsPath, documents));
+  fmt::print(stderr,
+             "crossflow: warning: a change through another node can override this one, because the delivery store has "
+             "not ordered it: {}\n",
+             has_log ? error.message : "the node has no policy log");
+  return {};
+}
+
+/// Publishes the revocations with new signatures on the revoked keys' settings, and returns those settings.
+Result<std::vector<PublishedSetting>> post_revocations(HttpClient& client, const Credentials& signer,
+                                                       const Json& report,
+                                                       const std::map<NodeId, std::string>& revoked_names,
+                                                       std::optional<NodeId> plan_signer_id,
+                                                       UnorderedPublication unordered) {
+  std::vector<Bytes> documents;
+  documents.reserve(revoked_names.size());
+  for (const auto& [id, name] : revoked_names) {
+    const std::uint64_t min_plan_version = id == plan_signer_id ? get_next_version(0, get_fleet_time(report)) : 0;
+    documents.push_back(sign_revocation(signer, {.id = id, .name = name}, min_plan_version));
+  }
+  ASSIGN_OR_RETURN(PolicyReplica replica, fetch_replica(client, signer));
+  std::vector<PublishedSetting> affected = replica.get_settings();
+  std::erase_if(affected, [&](const PublishedSetting& published) {
+    return published.is_overridden || !revoked_names.contains(published.signer.id);
+  });
+  RETURN_IF_ERROR(replica.publish_documents(documents));  // The revoked keys' versions then count for nothing.
+  for (const PublishedSetting& published : affected) {
+    // It must still override what the revoked setting has replaced, which a node that is cut off can bring back. The
+    // limit keeps a stolen key from exhausting the versions.
+    const std::uint64_t kept_version = std::min(published.version, kMaxPlanTimeMs);
+    const WallTime min_time{std::chrono::milliseconds(kept_version)};
+    documents.push_back(replica.sign_setting(signer, published.setting, report.at("node_id"),
+                                             std::max(get_fleet_time(report), min_time), kept_version));
+  }
+  RETURN_IF_ERROR(post_policy_documents(client, documents, unordered));
+  return affected;
+}
+
+/// All chunks of a plan have one signer.
+std::optional<NodeId> find_plan_signer(HttpClient& client, const SignatureVerifier& verifier) {
+  const auto chunk = client.send_get("/v1/fleet/plan-chunks?index=0").and_then([&](const std::string& document) {
+    return verify_plan_chunk(verifier, to_bytes(as_byte_view(document)));
+  });
+  return chunk ? std::optional(chunk->signer_id) : std::nullopt;
+}
+
+/// Returns "-" for null.
+std::string format_cell(const Json& value) {
+  if (value.is_number_float()) return fmt::to_string(value.get<double>());
+  if (value.is_string()) return value;
+  return value.is_null() ? "-" : value.dump();
+}
+
+void print_table(std::string_view title, const Json& rows, std::initializer_list<const char*> columns) {
+  fmt::print("\n{}:{}\n", title, rows.empty() ? " none" : "");
+  if (rows.empty()) return;
+  TextRows cells(1, {columns.begin(), columns.end()});
+  for (const Json& row : rows) {
+    cells.emplace_back();
+    for (const char* column : columns) cells.back().push_back(format_cell(row.at(column)));
+  }
+  fmt::print("{}", format_text_table(cells, "  "));
+}
+
+void print_setting(std::string_view action, const TenantSetting& setting) {
+  fmt::print("{} tenant {}, {}: {} {}\n", action, setting.key.tenant,
+             setting.key.domain.empty() ? "whole fleet" : "domain " + setting.key.domain, to_string(setting.key.field),
+             setting.value ? fmt::format("= {}", *setting.value) : "as configured");
+}
+
+void warn_if_isolated(const Json& report) {
+  if (report.at("neighbor_count") != 0) return;
+  fmt::print(stderr, "crossflow: warning: {} has no link now; it forwards the change once it has one\n",
+             format_cell(report.at("node")));
+}
+
+/// This is no error, because a whole domain can be out of contact.
+void warn_about_unknown_domains(const Json& report, std::span<const TenantSetting> settings) {
+  std::set<std::string> known_domains;
+  for (const Json& node : report.value("nodes", Json::array())) {
+    if (const Json domain = node.value("domain", Json()); domain.is_string()) known_domains.insert(format_cell(domain));
+  }
+  std::set<std::string> unknown_domains;
+  for (const auto& [key, value] : settings) {
+    if (!key.domain.empty() && !known_domains.contains(key.domain)) unknown_domains.insert(key.domain);
+  }
+  for (const std::string& domain : unknown_domains) {
+    fmt::print(stderr,
+               "crossflow: warning: {} knows no satellite in domain {}, so the change may apply to none; it knows the "
+               "domains [{}]\n",
+               format_cell(report.at("node")), domain, fmt::join(known_domains, ", "));
+  }
+}
+
+Result<NodeIdentity> find_subject(std::span<const CertificateSubject> issued, const std::string& name_or_id) {
+  std::vector<NodeIdentity> matches;
+  for (const auto& [identity, is_operator] : issued) {
+    if (identity.name == name_or_id || fmt::format("id:{}", identity.id) == name_or_id) matches.push_back(identity);
+  }
+  if (matches.size() == 1) return matches.front();
+  return make_error(ErrorCode::InvalidArgument,
+                    "{} certificates match '{}', expected 1; give a name or id:ID from 'crossflow keys list'",
+                    matches.size(), name_or_id);
+}
+
+/// An operator's key directory need not hold the issued certificates.
+PortCounts get_port_counts(HttpClient& client, const FleetOptions& options, const Json& report) {
+  std::set<NodeId> revoked_ids;
+  for (const Json& revoked : report.at("revoked")) revoked_ids.insert(revoked.at("id").get<NodeId>());
+  PortCounts port_counts;
+  if (const auto issued = list_issued_subjects(options.key_directory)) {
+    for (const auto& [identity, is_operator] : *issued) {
+      if (!is_operator && !revoked_ids.contains(identity.id)) port_counts.try_emplace(identity.name);
+    }
+  }
+  // A replaced ground node knows a silent satellite only by its stored report. Other roles have no such route, and the
+  // report of a station or ground node can omit ports.
+  const Json telemetry = client.send_get("/v1/fleet/nodes").and_then(parse_json_object).value_or(Json::object());
+  for (const Json& node : telemetry.value("nodes", Json::array())) {
+    if (node.at("role") == "satellite" && !revoked_ids.contains(node.at("id")))
+      port_counts[node.at("name")] = node.at("port_count").get<std::size_t>();
+  }
+  for (const Json& node : report.value("nodes", Json::array())) {
+    if (!revoked_ids.contains(node.at("id"))) port_counts[node.at("name")] = node.at("port_count").get<std::size_t>();
+  }
+  return port_counts;
+}
+
+}  // namespace
+
+Result<> publish_settings(const FleetOptions& options, std::span<const TenantSetting> settings, bool may_be_unordered) {
+  for (const TenantSetting& setting : settings) RETURN_IF_ERROR(validate_setting(setting));
+  ASSIGN_OR_RETURN(const auto signer,
+                   load_credentials(get_credential_files(options.key_directory, options.operator_name)));
+  HttpClient client(options.socket_path, kTimeout);
+  ASSIGN_OR_RETURN(const Json report, fetch_report(client));
+  ASSIGN_OR_RETURN(const PolicyReplica replica, fetch_replica(client, *signer));
+  std::vector<Bytes> documents;
+  for (const TenantSetting& setting : settings)
+    documents.push_back(replica.sign_setting(*signer, setting, report.at("node_id"), WallTime::clock::now()));
+  RETURN_IF_ERROR(post_policy_documents(
+      client, documents, may_be_unordered ? UnorderedPublication::WithoutStore : UnorderedPublication::Never));
+
+  std::set<std::string> known_tenants;
+  for (const Json& terms : report.at("tenants")) known_tenants.insert(format_cell(terms.at("tenant")));
+  for (const TenantSetting& setting : settings) {
+    print_setting("Published for", setting);
+    if (known_tenants.insert(setting.key.tenant).second) {
+      fmt::print(stderr, "crossflow: note: {} did not list tenant {} before; check its spelling\n",
+                 format_cell(report.at("node")), setting.key.tenant);
+    }
+  }
+  warn_about_unknown_domains(report, settings);
+  warn_if_isolated(report);
+  return {};
+}
+
+Result<> publish_revocations(const FleetOptions& options, std::span<const std::string> subjects) {
+  ASSIGN_OR_RETURN(const auto issued, list_issued_subjects(options.key_directory));
+  ASSIGN_OR_RETURN(const KeyDirectory keys, KeyDirectory::open(options.key_directory));
+  ASSIGN_OR_RETURN(const auto signer, keys.issue_revocation_signer());
+  std::map<NodeId, std::string> revoked_names;
+  std::set<NodeId> ground_ids;
+  for (const std::string& subject : subjects) {
+    ASSIGN_OR_RETURN(const NodeIdentity identity, find_subject(issued, subject));
+    revoked_names.emplace(identity.id, identity.name);
+    if (identity.role == Role::Ground) ground_ids.insert(identity.id);
+  }
+
+  HttpClient client(options.socket_path, kTimeout);
+  ASSIGN_OR_RETURN(const Json report, fetch_report(client));
+  const std::optional<NodeId> plan_signer_id = find_plan_signer(client, *signer);
+  // After a conflict, the node has the settings that it lacked. Neither the store nor further changes by the revoked
+  // key may prevent a revocation.
+  using enum UnorderedPublication;
+  Result<std::vector<PublishedSetting>> affected;
+  for (const UnorderedPublication unordered : {WithoutStore, WithoutStore, WithoutStore, AlsoAfterConflict}) {
+    affected = post_revocations(client, *signer, report, revoked_names, plan_signer_id, unordered);
+    if (affected || affected.error().code != ErrorCode::Conflict) break;
+  }
+  RETURN_IF_ERROR(affected);
+
+  const WallTime revocation_time = get_fleet_time(fetch_report(client).value_or(report));
+  for (const auto& [id, name] : revoked_names) {
+    // A ground node whose clock was ahead has dated its releases in the future.
+    const WallTime release_time = ground_ids.contains(id) ? fetch_latest_release_time(client, id) : WallTime();
+    RETURN_IF_ERROR(keys.record_revocation({.id = id, .name = name}, std::max(revocation_time, release_time)));
+    fmt::print("Revoked {} (ID {})\n", name, id);
+  }
+  fmt::print(
+      stderr,
+      "crossflow: note: ca.crt now lists this; give the new file to tenants and to each node that you install\n");
+  for (const PublishedSetting& published : *affected) print_setting("Kept, please review:", published.setting);
+  if (plan_signer_id && revoked_names.contains(*plan_signer_id)) {
+    fmt::print(
+        stderr,
+        "crossflow: warning: {} signed the contact plan; nodes keep its contacts until 'crossflow plan publish'\n",
+        revoked_names.at(*plan_signer_id));
+  }
+  warn_if_isolated(report);
+  return {};
+}
+
+Result<> publish_plan(const FleetOptions& options, const std::function<Result<FleetPlan>()>& read_plan,
+                      bool is_forced) {
+  ASSIGN_OR_RETURN(const auto signer,
+                   load_credentials(get_credential_files(options.key_directory, options.operator_name)));
+  HttpClient client(options.socket_path, kTimeout);
+  ASSIGN_OR_RETURN(const Json report, fetch_report(client));
+  ASSIGN_OR_RETURN(const FleetPlan plan, read_plan());
+  ASSIGN_OR_RETURN(const std::size_t unchecked_count,
+                   is_forced ? 0 : check_plan_nodes(plan, get_port_counts(client, options, report)));
+  if (unchecked_count > 0) {
+    fmt::print(
+        stderr,
+        "crossflow: warning: {} does not know the terminals of {} of the plan's nodes, so they are not checked\n",
+        format_cell(report.at("node")), unchecked_count);
+  }
+  const std::string summary = fmt::format("{} links of {} nodes", plan.links.size(), plan.node_names.size());
+  const Json& newest_plan = report.at("newest_plan");
+  ASSIGN_OR_RETURN(const PolicyReplica replica, fetch_replica(client, *signer));
+  const std::uint64_t latest_version = std::max(
+      replica.get_min_plan_version(), newest_plan.is_null() ? 0 : newest_plan.at("version").get<std::uint64_t>());
+  const WallTime now = WallTime::clock::now();
+  // An amendment does not remove the links that have ended, which one fast clock must not decide.
+  const WallTime earliest_time = std::min(now, get_node_time(report));
+  ASSIGN_OR_RETURN(const SignedPlan signed_plan, sign_plan_change(*signer, plan, get_next_version(latest_version, now),
+                                                                  fetch_plan_chunks(client), earliest_time));
+
+  for (std::span<const Bytes> chunks = signed_plan.chunks; !chunks.empty();) {
+    const std::size_t count = std::min(chunks.size(), kChunksPerRequest);
+    RETURN_IF_ERROR(post_documents(client, "/v1/fleet/plan-chunks", chunks.first(count)));
+    chunks = chunks.subspan(count);
+  }
+  std::uint64_t plan_bytes = 0;
+  for (const Bytes& chunk : signed_plan.chunks) plan_bytes += chunk.size();
+  fmt::print("Published plan {}: {}, {}{}\n", signed_plan.id.version, summary, format_bytes(plan_bytes),
+             signed_plan.chunks.size() < signed_plan.id.chunk_count ? " of differences" : "");
+  warn_if_isolated(report);
+  return {};
+}
+
+Result<> show_policy(const FleetOptions& options) {
+  HttpClient client(options.socket_path, kTimeout);
+  ASSIGN_OR_RETURN(const Json report, fetch_report(client));
+  if (options.prints_json) {
+    fmt::print("{}\n", report.dump());
+    return {};
+  }
+  fmt::print("Policy {} on {}\n", format_cell(report.at("policy_hash")), format_cell(report.at("node")));
+  print_table("In effect (this node's configuration, then the published settings)", report.at("tenants"),
+              {"tenant", "domain", "weight", "min_rate_mbps", "spool_quota_bytes"});
+  Json applied;
+  Json overridden;
+  for (const Json& setting : report.at("settings"))
+    (setting.at("is_overridden") ? overridden : applied).push_back(setting);
+  const auto setting_columns = {"tenant", "domain", "field", "value", "version", "signer"};
+  print_table("Published settings", applied, setting_columns);
+  if (!overridden.empty())
+    print_table("Overridden by a concurrent change (set the field again to resolve)", overridden, setting_columns);
+  print_table("Revoked certificates", report.at("revoked"), {"id", "name"});
+  return {};
+}
+
+Result<> show_plan(const FleetOptions& options) {
+  if (options.prints_json) return show_policy(options);  // One report covers both.
+  HttpClient client(options.socket_path, kTimeout);
+  ASSIGN_OR_RETURN(const Json report, fetch_report(client));
+  const std::string node = report.at("node");
+  const Json& active = report.at("active_plan");
+  const Json& newest = report.at("newest_plan");
+  if (active.is_null()) {
+    fmt::print("{} uses the contacts of its configuration\n", node);
+  } else {
+    fmt::print("{} uses plan {}, which gives it {} contacts\n", node, format_cell(active.at("version")),
+               format_cell(report.at("contact_count")));
+  }
+  // After the revocation of the active plan's signer, the node can hold an older plan that it does not use.
+  const bool is_obsolete = !newest.is_null() && !active.is_null() && newest.at("version") < active.at("version") &&
+                           report.at("stored_chunk_count") == newest.at("chunk_count");
+  if (newest.is_null() || newest == active || is_obsolete) return {};
+  if (report.at("stored_chunk_count") == newest.at("chunk_count")) {
+    fmt::print("Plan {} is complete, but not in use; if that lasts, see the node's faults\n",
+               format_cell(newest.at("version")));
+  } else {
+    fmt::print("Plan {} is arriving: {} of {} chunks\n", format_cell(newest.at("version")),
+               format_cell(report.at("stored_chunk_count")), format_cell(newest.at("chunk_count")));
+  }
+  return {};
+}
+
+}  // namespace crossflow

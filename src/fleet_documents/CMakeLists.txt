@@ -1,2 +1,0 @@
-find_package(Boost REQUIRED)
-crossflow_add_module(fleet_documents crossflow_fleet_channel crossflow_storage_file_system crossflow_storage_naming Boost::headers)

@@ -1,0 +1,1 @@
+crossflow_add_module(release_protocol crossflow_store)

@@ -1,0 +1,1 @@
+crossflow_add_module(rollback_detection crossflow_store_backends)

@@ -1,0 +1,1 @@
+crossflow_add_module(store_backends crossflow_release_protocol crossflow_s3)

@@ -1,0 +1,1 @@
+crossflow_add_module(store crossflow_crypto crossflow_file_system crossflow_naming nlohmann_json::nlohmann_json PkgConfig::isal)

@@ -1,0 +1,27 @@
+#include "mesh/forwarding/ground_selector.hpp"
+
+#include <tuple>
+
+#include "base/core/random.hpp"
+
+namespace crossflow {
+
+std::pair<bool, std::uint64_t> score_ground_node(NodeId node, GroundAddress address) {
+  return {address.is_node_id && address.value == node, derive_seed(node, address.value)};
+}
+
+std::optional<PortIndex> GroundSelector::select_port(GroundAddress address) const {
+  std::optional<PortIndex> best_port;
+  std::tuple<bool, int, bool, std::pair<bool, std::uint64_t>> best_score;
+  for (const auto& [port, node] : nodes_) {
+    const std::tuple score(node.path_state != PathState::Blocked, -node.fault_level, node.path_state != PathState::Slow,
+                           score_ground_node(node.id, address));
+    if (!best_port || score >= best_score) {
+      best_score = score;
+      best_port = port;
+    }
+  }
+  return best_port;
+}
+
+}  // namespace crossflow

@@ -1,0 +1,53 @@
+// A station's choice of ground node.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <utility>
+
+#include "base/wire/ground_message.hpp"
+
+namespace crossflow {
+
+/// `address` belongs to the candidate ground node with the highest score.
+std::pair<bool, std::uint64_t> score_ground_node(NodeId node, GroundAddress address);
+
+/// A slow path ranks below the others of its fault level. A blocked one carries no data, and ranks below all.
+enum class PathState : std::uint8_t { Working, Slow, Blocked };
+
+/// Rendezvous hashing: stations that reach the same ground nodes agree without communicating, and the loss of a ground
+/// node moves only that node's keys.
+class GroundSelector {
+ public:
+  void add_ground_node(PortIndex port, NodeId node) { nodes_[port] = {node}; }
+  void remove_port(PortIndex port) { nodes_.erase(port); }
+  [[nodiscard]] bool has_port(PortIndex port) const { return nodes_.contains(port); }
+  /// A node is selected only if none has a lower level, even by its own ID. Requires has_port().
+  void set_fault_level(PortIndex port, int fault_level) { nodes_.at(port).fault_level = fault_level; }
+  /// Returns whether the state has changed. Requires has_port().
+  bool set_path_state(PortIndex port, PathState state) {
+    return std::exchange(nodes_.at(port).path_state, state) != state;
+  }
+
+  /// Returns nullopt if no ground node is reachable.
+  [[nodiscard]] std::optional<PortIndex> select_port(GroundAddress address) const;
+  /// Returns whether select_port() can return `port`.
+  [[nodiscard]] bool is_selectable(PortIndex port) const {
+    return has_port(port) && select_port({nodes_.at(port).id, /*is_node_id=*/true}) == port;
+  }
+  /// Returns whether `port` has a higher fault level than the selectable nodes.
+  [[nodiscard]] bool is_outranked(PortIndex port) const {
+    return has_port(port) && nodes_.at(port).fault_level > nodes_.at(select_port({}).value_or(port)).fault_level;
+  }
+
+ private:
+  struct Candidate {
+    NodeId id = 0;
+    int fault_level = 0;
+    PathState path_state = PathState::Working;
+  };
+
+  std::map<PortIndex, Candidate> nodes_;
+};
+
+}  // namespace crossflow

@@ -1,0 +1,45 @@
+// Passes each batch that a station receives to its ground node.
+#pragma once
+
+#include "mesh/forwarding/egress.hpp"
+#include "mesh/forwarding/ground_selector.hpp"
+
+namespace crossflow {
+
+/// Moves batches from `queue` to the link of `port` while it accepts them, and returns their symbol count. Lowers
+/// `retry_time` if only pacing stops it.
+std::size_t send_queued_batches(RelayQueue& queue, Egress& egress, PortIndex port, TimePoint now,
+                                OptionalTime& retry_time);
+
+class StationForwarder {
+ public:
+  StationForwarder(std::size_t port_count, std::size_t symbol_bytes, Duration poll_interval, Egress& egress,
+                   const GroundSelector& selector);
+
+  void add_port() { queues_.emplace(queues_.end() - 1); }
+  /// Calls no link, so a link's callback may call it.
+  void enqueue_batch(RelayedBatch entry);
+  /// Call after the selector's set of ground nodes has changed. Calls no link.
+  void reassign_batches();
+  /// The ground nodes share one backhaul, so their links together are paced at `backhaul_rate`.
+  void poll(Rate backhaul_rate, TimePoint now);
+  [[nodiscard]] OptionalTime get_wake_time() const { return retry_time_; }
+  [[nodiscard]] ByteCount count_queued_bytes() const;
+  [[nodiscard]] ByteCount get_queued_bytes(PortIndex port) const {
+    return queues_[port].get_symbol_count() * symbol_bytes_;
+  }
+  [[nodiscard]] ByteCount get_sent_bytes() const { return sent_bytes_; }
+
+ private:
+  std::size_t symbol_bytes_;
+  Duration poll_interval_;
+  Egress& egress_;
+  const GroundSelector& selector_;
+  /// One per port, and a last one for the batches that wait for any ground node to answer.
+  std::vector<RelayQueue> queues_;
+  OptionalTime retry_time_;
+  TimePoint paced_time_;
+  ByteCount sent_bytes_ = 0;
+};
+
+}  // namespace crossflow

@@ -1,1 +1,0 @@
-crossflow_add_module(operations crossflow_authority crossflow_client crossflow_commands crossflow_storage_store crossflow_telemetry)

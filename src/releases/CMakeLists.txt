@@ -1,2 +1,0 @@
-crossflow_add_module(releases crossflow_storage_rollback_detection crossflow_crypto crossflow_text
-                     nlohmann_json::nlohmann_json acl)

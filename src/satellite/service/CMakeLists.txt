@@ -1,0 +1,1 @@
+crossflow_add_module(satellite_service crossflow_daemon_process crossflow_watch crossflow_node_satellite)

@@ -1,0 +1,1 @@
+crossflow_add_module(spool crossflow_file_system crossflow_naming crossflow_wire)

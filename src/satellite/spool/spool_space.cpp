@@ -1,0 +1,186 @@
+#include "satellite/spool/spool_space.hpp"
+
+#include "base/core/arithmetic.hpp"
+#include "satellite/spool/volume_space.hpp"
+
+namespace crossflow {
+namespace {
+
+constexpr std::uint64_t kHeadroomDivisor = 10;
+
+/// A dynamic threshold, as in the shared buffer of a switch: a lone tenant gets most of the spool, and however many
+/// tenants are at their limit, some space remains for another.
+std::uint64_t get_default_limit(std::uint64_t capacity, std::uint64_t usage_of_others) {
+  const std::uint64_t remainder = subtract_saturating(capacity, usage_of_others);
+  return remainder - remainder / kHeadroomDivisor;
+}
+
+/// An empty spool would refuse such a file too, so its refusal says nothing about the free space.
+bool exceeds_quota(const TenantQuotas& quotas, const std::string& tenant, std::uint64_t size) {
+  return quotas.contains(tenant) && std::max<std::uint64_t>(size, 1) > quotas.at(tenant);
+}
+
+}  // namespace
+
+Result<> SpoolSpace::reserve_amount(const std::string& tenant, Amount amount, std::uint64_t old_size,
+                                    std::uint64_t replaced_bytes) {
+  if (amount.bytes > capacity_.bytes - old_size) {
+    return make_error(ErrorCode::InvalidArgument, "a file of {} bytes exceeds the spool's capacity of {} bytes",
+                      old_size + amount.bytes, capacity_.bytes);
+  }
+  const std::lock_guard lock(mutex_);
+  if (const std::uint64_t max_bytes = get_default_limit(capacity_.bytes, 0);
+      !quotas_.contains(tenant) && old_size + amount.bytes > std::max(max_bytes, replaced_bytes)) {
+    return make_error(ErrorCode::InvalidArgument,
+                      "a file of {} bytes exceeds the {} bytes of the spool's capacity that tenant \"{}\" may use "
+                      "without spool_quota_bytes",
+                      old_size + amount.bytes, max_bytes, tenant);
+  }
+  Result<> result = check_limits(tenant, amount, replaced_bytes);
+  if (result) {
+    add_amount(tenant, amount);
+  } else if (!exceeds_quota(quotas_, tenant, old_size + amount.bytes)) {
+    refusals_[tenant] = {old_size + amount.bytes, 1, amount.memory_bytes};
+  }
+  return result;
+}
+
+Result<std::shared_ptr<void>> SpoolSpace::reserve_memory(const std::string& tenant, std::uint64_t byte_count) {
+  const Amount amount{.memory_bytes = byte_count};
+  std::unique_lock lock(mutex_);
+  if (memory_reservation_count_ > 0) RETURN_IF_ERROR(check_limits(tenant, amount));
+  add_amount(tenant, amount);
+  ++memory_reservation_count_;
+  lock.unlock();
+  return std::shared_ptr<void>(this, [this, tenant, amount](void* /*pointer*/) {
+    release_amount(tenant, amount);
+    const std::lock_guard release_lock(mutex_);
+    --memory_reservation_count_;
+  });
+}
+
+std::uint64_t SpoolSpace::get_quota_bytes(const std::string& tenant, std::uint64_t used_bytes,
+                                          std::uint64_t capacity_bytes) const {
+  const auto quota = quotas_.find(tenant);
+  return quota != quotas_.end() ? quota->second : get_default_limit(capacity_bytes, total_.bytes - used_bytes);
+}
+
+void SpoolSpace::erase_resolved_refusals() {
+  std::erase_if(refusals_, [this](const auto& entry) {
+    const auto& [tenant, amount] = entry;
+    return exceeds_quota(quotas_, tenant, amount.bytes) || check_limits(tenant, amount).has_value();
+  });
+}
+
+Result<> SpoolSpace::check_limits(const std::string& tenant, Amount amount, std::uint64_t replaced_bytes) const {
+  const bool needs_space = amount.bytes > 0 || amount.file_count > 0;
+  if (needs_space && subtract_saturating(total_.bytes, replaced_bytes) > capacity_.bytes - amount.bytes) {
+    return make_error(ErrorCode::NoSpace, "the spool is full: {} of {} bytes are in use, and the file needs {}",
+                      total_.bytes, capacity_.bytes, amount.bytes);
+  }
+  const auto entry = tenants_.find(tenant);
+  const Amount usage = entry == tenants_.end() ? Amount{} : entry->second;
+  const std::uint64_t file_count = usage.file_count + amount.file_count;
+  const std::uint64_t max_file_count = get_default_limit(capacity_.file_count, total_.file_count - usage.file_count);
+  if (amount.file_count > 0 && file_count > max_file_count) {
+    return make_error(ErrorCode::NoSpace, R"(tenant "{}" has reached its limit of {} files in the spool)", tenant,
+                      max_file_count);
+  }
+  const std::uint64_t max_memory_bytes =
+      get_default_limit(capacity_.memory_bytes, total_.memory_bytes - usage.memory_bytes);
+  if (amount.memory_bytes > 0 && usage.memory_bytes + amount.memory_bytes > max_memory_bytes) {
+    return make_error(
+        ErrorCode::NoSpace,
+        R"(the {} files and uploads of tenant "{}" have reached its limit of {} bytes of the node's memory)",
+        usage.file_count, tenant, max_memory_bytes);
+  }
+  const bool has_quota = quotas_.contains(tenant);
+  const std::uint64_t max_bytes = get_quota_bytes(tenant, usage.bytes, capacity_.bytes);
+  const bool has_zero_quota = has_quota && max_bytes == 0;  // It also excludes an empty file.
+  if (needs_space && (has_zero_quota || subtract_saturating(usage.bytes, replaced_bytes) + amount.bytes > max_bytes)) {
+    return make_error(ErrorCode::NoSpace,
+                      R"(the {}spool quota of tenant "{}" is full: {} of {} bytes are in use, and the file needs {})",
+                      has_quota ? "" : "default ", tenant, usage.bytes, max_bytes, amount.bytes);
+  }
+  return {};
+}
+
+void SpoolSpace::add_amount(const std::string& tenant, Amount amount) {
+  for (Amount* usage : {&total_, &tenants_[tenant]}) {
+    usage->bytes += amount.bytes;
+    usage->file_count += amount.file_count;
+    usage->memory_bytes += amount.memory_bytes;
+  }
+}
+
+void SpoolSpace::restore_amount(const std::string& tenant, Amount amount) {
+  const std::lock_guard lock(mutex_);
+  add_amount(tenant, amount);
+}
+
+void SpoolSpace::release_amount(const std::string& tenant, Amount amount) {
+  const std::lock_guard lock(mutex_);
+  const auto entry = tenants_.find(tenant);
+  CROSSFLOW_CHECK(entry != tenants_.end());
+  for (Amount* usage : {&total_, &entry->second}) {
+    CROSSFLOW_CHECK(usage->bytes >= amount.bytes && usage->file_count >= amount.file_count &&
+                    usage->memory_bytes >= amount.memory_bytes);
+    usage->bytes -= amount.bytes;
+    usage->file_count -= amount.file_count;
+    usage->memory_bytes -= amount.memory_bytes;
+    CROSSFLOW_CHECK(usage->file_count > 0 || usage->bytes == 0);
+  }
+  if (entry->second == Amount{}) tenants_.erase(entry);
+  CROSSFLOW_CHECK(tenants_.empty() == (total_ == Amount{}));
+  erase_resolved_refusals();
+}
+
+std::uint64_t SpoolSpace::get_volume_headroom_bytes(const std::string& tenant) const {
+  const std::lock_guard lock(mutex_);
+  const auto entry = tenants_.find(tenant);
+  return entry == tenants_.end() || quotas_.contains(tenant) ? 0 : entry->second.bytes / (kHeadroomDivisor - 1);
+}
+
+void SpoolSpace::add_volume_refusal(const std::string& tenant, std::uint64_t required_bytes) {
+  const std::lock_guard lock(mutex_);
+  volume_refusals_[tenant] = required_bytes;
+}
+
+bool SpoolSpace::set_free_volume_bytes(std::uint64_t free_bytes) {
+  const std::lock_guard lock(mutex_);
+  // A capacity of 0 would mean a node without a spool.
+  volume_capacity_bytes_ =
+      std::max<std::uint64_t>(total_.bytes + subtract_saturating(free_bytes, kVolumeMarginBytes), 1);
+  // A file that an empty spool refuses too says nothing about the free space, unless none is usable.
+  const bool is_empty = total_.file_count == 0 && free_bytes > kVolumeMarginBytes;
+  std::erase_if(volume_refusals_, [&](const auto& entry) { return is_empty || entry.second <= free_bytes; });
+  return volume_capacity_bytes_ < capacity_.bytes || !volume_refusals_.empty();
+}
+
+void SpoolSpace::set_quotas(TenantQuotas quotas) {
+  const std::lock_guard lock(mutex_);
+  quotas_ = std::move(quotas);
+  erase_resolved_refusals();
+}
+
+SpoolUsage SpoolSpace::get_usage() const {
+  const std::lock_guard lock(mutex_);
+  SpoolUsage usage{.capacity_bytes = std::min(capacity_.bytes, volume_capacity_bytes_),
+                   .used_bytes = total_.bytes,
+                   .file_count = total_.file_count};
+  const auto add_limit = [&](const std::string& tenant, std::uint64_t used_bytes) {
+    const std::uint64_t available_bytes = subtract_saturating(usage.capacity_bytes, total_.bytes - used_bytes);
+    usage.tenant_limits.emplace(
+        tenant, TenantLimit{std::min(get_quota_bytes(tenant, used_bytes, usage.capacity_bytes), available_bytes),
+                            refusals_.contains(tenant) || volume_refusals_.contains(tenant)});
+  };
+  for (const auto& [tenant, amount] : tenants_) {
+    usage.tenant_bytes.emplace(tenant, amount.bytes);
+    add_limit(tenant, amount.bytes);
+  }
+  for (const auto& [tenant, amount] : refusals_) add_limit(tenant, 0);
+  for (const auto& [tenant, required_bytes] : volume_refusals_) add_limit(tenant, 0);
+  return usage;
+}
+
+}  // namespace crossflow

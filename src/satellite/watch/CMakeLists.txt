@@ -1,0 +1,1 @@
+crossflow_add_module(watch crossflow_daemon_runtime)

@@ -1,0 +1,155 @@
+#include "satellite/watch/watched_file.hpp"
+
+#include <fcntl.h>
+
+#include <cstring>
+
+#include "api/common/local_file.hpp"
+#include "base/crypto/sha256.hpp"
+#include "satellite/watch/entry_rules.hpp"
+
+namespace crossflow {
+namespace {
+
+WatchOrigin make_origin(const WatchSettings& settings, const std::string& name) {
+  WatchOrigin origin;
+  std::memcpy(&origin.watch_id, compute_watch_digest(settings).data(), sizeof(origin.watch_id));
+  if (const std::optional<std::string> target = find_marker_target(settings, name))
+    origin.target_length = static_cast<std::uint32_t>(target->size());
+  return origin;
+}
+
+class Submission {
+ public:
+  Submission(const WatchSettings& settings, const WatchEnvironment& environment, WatchedFile& file, FileReader& reader,
+             const FileVersion& version, const std::stop_token& stop_token)
+      : settings_(settings),
+        environment_(environment),
+        file_(file),
+        reader_(reader),
+        guard_(reader, [&file] { return file.presumed_writer; }),
+        stop_token_(stop_token),
+        version_(version),
+        request_{.tenant = settings.tenant,
+                 .name = file.name,
+                 .priority = settings.priority,
+                 .size = version.size,
+                 .origin = make_origin(settings, file.name)} {}
+
+  Result<WatchOutcome> run() {
+    if (const Result<> finished = guard_.check_finished(); !finished) {
+      if (guard_.get_writer_state() != WriterState::Unknown) return WatchOutcome::Unfinished;
+      return make_error(ErrorCode::Conflict, R"({}; grant that capability, or set completion to "rename" or "marker")",
+                        finished.error().message);
+    }
+    const Result<> removable = settings_.removes_files ? guard_.check_removable() : Result<>();
+    const bool removes_file = settings_.removes_files && removable;
+    const Result<WatchOutcome> outcome = submit_contents(removes_file);
+    if (!outcome) return guard_.check_finished() ? outcome : WatchOutcome::Unfinished;
+    if (outcome == WatchOutcome::Undeclared) return outcome;
+    const Result<> removal = removes_file ? guard_.remove_file() : removable;
+    if (removal) return outcome;
+    return make_error(ErrorCode::Io, "it was sent, but not removed: {}", removal.error().message);
+  }
+
+ private:
+  struct FileIdSelection {
+    std::string file_id;
+    bool was_accepted = false;
+    bool was_delivered = false;
+  };
+
+  /// The satellite's history shows that a file was delivered, but not that the store still has it. The history can
+  /// therefore save a transfer, but never justifies a removal.
+  Result<WatchOutcome> submit_contents(bool removes_file) {
+    const auto check_progress = [this](std::uint64_t offset) -> Result<> {
+      if (stop_token_.stop_requested()) return make_error(ErrorCode::Unavailable, "the node is shutting down");
+      return offset == request_.size ? guard_.check_finished() : Result<>();
+    };
+    LocalFile contents(reader_, check_progress, removes_file ? &guard_ : nullptr);
+    if (!file_.content_hash) {
+      ASSIGN_OR_RETURN(file_.content_hash, hash_contents(contents));
+      reader_.rewind_contents();
+    }
+    const Digest content_hash = file_.content_hash.value_or(Digest{});
+    ASSIGN_OR_RETURN(const FileIdSelection selection, select_file_id(content_hash));
+    if (!selection.was_accepted && !file_.is_declared) return WatchOutcome::Undeclared;
+    request_.file_id = selection.file_id;
+    file_.sent_version = {selection.file_id, content_hash};
+    if (request_.origin.target_length && request_.size == 0) return WatchOutcome::Skipped;
+    if (!removes_file && selection.was_delivered) return WatchOutcome::Skipped;
+    ASSIGN_OR_RETURN(const SubmitResponse response,
+                     contents.submit_contents(std::bind_front(environment_.submit_file, request_)));
+    RETURN_IF_ERROR(check_deliverable(response.status));
+    return response.is_duplicate ? WatchOutcome::Duplicate : WatchOutcome::Accepted;
+  }
+
+  /// Prefers any ID under which this version of the file was accepted, so that it is released once.
+  [[nodiscard]] Result<FileIdSelection> select_file_id(const Digest& content_hash) const {
+    const std::string& node_name = environment_.node_name;
+    // A file that stays must keep its ID through a backup that stores whole seconds. A file that is removed can be
+    // followed by an equal one within a second.
+    const auto derive_id = [&](bool removes_files) {
+      const Duration time = version_.modification_time;
+      return derive_file_id(node_name, reader_.get_path(),
+                            removes_files ? time : std::chrono::floor<std::chrono::seconds>(time), content_hash);
+    };
+    const std::string new_id = derive_id(settings_.removes_files);
+    std::vector<std::string> file_ids = {new_id, derive_id(!settings_.removes_files),
+                                         derive_legacy_file_id(node_name, file_.name, version_),
+                                         derive_legacy_file_id(node_name, file_.name, version_, content_hash)};
+    std::optional<SentVersion> sent = file_.sent_version;
+    if (sent) file_ids.insert(file_ids.begin(), sent->file_id);
+    for (const std::string& file_id : file_ids) {
+      const Result<TransferReport> transfer = environment_.get_transfer({request_.tenant, file_id});
+      if (!transfer && transfer.error().code != ErrorCode::NotFound) return tl::make_unexpected(transfer.error());
+      if (!transfer) continue;
+      if (transfer->status.content_hash == content_hash)
+        return FileIdSelection{file_id, true, transfer->status.state == TransferState::Acknowledged};
+      if (sent && sent->file_id == file_id) sent.reset();
+    }
+    // The history has dropped the transfer. Without a recorded hash, the ground compares the contents.
+    if (sent && (sent->content_hash == content_hash || sent->content_hash == Digest{}))
+      return FileIdSelection{sent->file_id, true, sent->content_hash == content_hash && !file_.is_lost};
+    return FileIdSelection{new_id};
+  }
+
+  const WatchSettings& settings_;
+  const WatchEnvironment& environment_;
+  WatchedFile& file_;
+  FileReader& reader_;
+  GuardedFile guard_;
+  const std::stop_token& stop_token_;
+  const FileVersion version_;
+  SubmitRequest request_;
+};
+
+}  // namespace
+
+Digest compute_watch_digest(const WatchSettings& settings) {
+  return compute_sha256(as_byte_view(settings.tenant + '/' + settings.directory));
+}
+
+Result<std::set<std::string>> list_failed_names(const WatchEnvironment& environment, const std::string& tenant) {
+  const SpoolQuery query{.tenant = tenant, .states = {SpoolState::Failed}, .limit = SIZE_MAX};
+  ASSIGN_OR_RETURN(const std::vector<SpoolRecord> records, environment.list_records(query));
+  std::set<std::string> names;
+  for (const SpoolRecord& record : records) names.insert(record.name);
+  return names;
+}
+
+Result<WatchOutcome> submit_watched_file(const WatchSettings& settings, const WatchEnvironment& environment,
+                                         WatchedFile& file, const std::stop_token& stop_token) {
+  const std::string path = settings.directory + '/' + file.name;
+  ASSIGN_OR_RETURN(FileReader reader, FileReader::open(path, O_NOFOLLOW | O_NONBLOCK));
+  const std::optional<FileVersion> version = reader.get_version();
+  if (!version || compute_fingerprint(file.name, reader.read_status()) != compute_fingerprint(file.name, file.status))
+    return WatchOutcome::Unfinished;
+  // A symbolic link could lead out of the watched directory.
+  if (reader.resolve_path() != path)
+    return make_error(ErrorCode::InvalidArgument, "a directory of the path has been replaced");
+  RETURN_IF_ERROR(environment.protected_files.check_ordinary_file(reader));
+  return Submission(settings, environment, file, reader, *version, stop_token).run();
+}
+
+}  // namespace crossflow

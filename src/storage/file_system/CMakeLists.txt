@@ -1,1 +1,0 @@
-crossflow_add_module(storage_file_system crossflow_crypto Threads::Threads)

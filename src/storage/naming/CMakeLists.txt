@@ -1,1 +1,0 @@
-crossflow_add_module(storage_naming crossflow_base nlohmann_json::nlohmann_json)

@@ -1,1 +1,0 @@
-crossflow_add_module(storage_release_protocol crossflow_storage_store)

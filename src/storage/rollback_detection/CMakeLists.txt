@@ -1,1 +1,0 @@
-crossflow_add_module(storage_rollback_detection crossflow_storage_store_backends)

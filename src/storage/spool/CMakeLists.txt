@@ -1,1 +1,0 @@
-crossflow_add_module(storage_spool crossflow_storage_file_system crossflow_storage_naming crossflow_wire)

@@ -1,2 +1,0 @@
-find_package(SQLite3 REQUIRED)
-crossflow_add_module(storage_spool_format_1 crossflow_storage_spool SQLite::SQLite3)

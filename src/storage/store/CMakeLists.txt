@@ -1,1 +1,0 @@
-crossflow_add_module(storage_store crossflow_crypto crossflow_storage_file_system crossflow_storage_naming nlohmann_json::nlohmann_json PkgConfig::isal)

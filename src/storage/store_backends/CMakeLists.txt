@@ -1,1 +1,0 @@
-crossflow_add_module(storage_store_backends crossflow_storage_release_protocol crossflow_storage_s3)

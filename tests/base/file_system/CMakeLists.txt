@@ -1,0 +1,1 @@
+crossflow_add_tests(file_system crossflow_spool crossflow_simulated_disk)

@@ -1,0 +1,1 @@
+crossflow_add_tests(text crossflow_text crossflow_file_system)

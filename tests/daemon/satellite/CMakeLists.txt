@@ -1,1 +1,0 @@
-crossflow_add_tests(daemon_satellite crossflow_daemon_satellite)

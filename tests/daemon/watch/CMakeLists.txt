@@ -1,1 +1,0 @@
-crossflow_add_tests(daemon_watch crossflow_daemon_watch)

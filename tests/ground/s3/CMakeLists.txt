@@ -1,0 +1,1 @@
+crossflow_add_tests(s3 crossflow_s3 crossflow_simulated_disk)

@@ -1,0 +1,180 @@
+#include "mesh/allocation/round_solver.hpp"
+
+#include <gtest/gtest.h>
+
+#include "mesh/allocation/name_hash.hpp"
+
+namespace crossflow {
+namespace {
+
+constexpr BytesPerSecond kDownlinkRate = 1e6;
+constexpr DemandClass kLargeFile{kRanksPerPriority + 60, 1e9};
+
+/// A chain 0 - 1 - 2, in which satellite 0 has a downlink with its target queue.
+class RoundSolverTest : public testing::Test {
+ protected:
+  RoundSolverTest() {
+    input.satellites = {
+        {0, {{0, std::nullopt, kDownlinkRate}, {2, 1, 1e7}}}, {1, {{1, 0, 1e7}, {2, 2, 1e7}}}, {2, {{1, 1, 1e7}}}};
+  }
+
+  FlowState& add_flow(std::size_t satellite, TenantKey tenant, DemandClass demand = kLargeFile) {
+    return input.satellites[satellite].flows.emplace_back(FlowState{.tenant = tenant, .classes = {demand}});
+  }
+  void run_round() {
+    output = solve_round(input);
+    input.accounts = output.accounts;
+  }
+  [[nodiscard]] double get_granted_ratio(std::size_t satellite) const {
+    Rate rate;
+    for (const Grant& grant : output.satellites[satellite].grants)
+      rate += grant.next_file_rate + grant.oldest_file_rate;
+    return rate.to_bytes_per_second() / kDownlinkRate;
+  }
+
+  RoundInput input{.period = 200ms, .activation_delay = 100ms};
+  RoundOutput output;
+};
+
+TEST_F(RoundSolverTest, PriorityMovesATenantsShareBetweenItsSatellitesOnly) {
+  add_flow(0, 7, {kRanksPerPriority + 40, 1e6});
+  add_flow(1, 8);
+  add_flow(2, 7, {60, 1e9});
+  run_round();
+  EXPECT_EQ(get_granted_ratio(0), 0);
+  EXPECT_NEAR(get_granted_ratio(1), 0.5, 0.001);
+  EXPECT_NEAR(get_granted_ratio(2), 0.5, 0.001);
+}
+
+TEST_F(RoundSolverTest, TheOldestFileGetsAnEighthBesideShorterOnes) {
+  add_flow(1, 7, {kRanksPerPriority + 30, 1e9}).oldest_file_time = 1001;
+  add_flow(2, 7).oldest_file_time = 1000;
+  run_round();
+  EXPECT_NEAR(output.satellites[2].grants.at(0).oldest_file_rate.to_bytes_per_second(), kDownlinkRate / 8, 10);
+}
+
+TEST_F(RoundSolverTest, RepaysTheTransitTimeOfOneBacklogDuringTheNextOne) {
+  const auto get_ratio_after_transit = [&](double pending_bytes) {
+    input.accounts.clear();
+    input.satellites[2].flows = {{.tenant = 8, .pending_bytes = pending_bytes}};
+    for (int round = 0; round < 10; ++round) run_round();
+    input.satellites[2].flows.clear();
+    for (int round = 0; round < 25; ++round) run_round();
+    add_flow(2, 8);
+    run_round();
+    return get_granted_ratio(2);
+  };
+  add_flow(1, 7);
+  const double ratio_without_credit = get_ratio_after_transit(0);
+  EXPECT_GT(get_ratio_after_transit(kDownlinkRate), ratio_without_credit + 0.05);
+}
+
+TEST_F(RoundSolverTest, ACreditTakesLittleOfANarrowCutButOvertakesQueues) {
+  input.satellites[1].links[0].capacity = 0.05 * kDownlinkRate;
+  input.accounts[8] = {.credit_bytes = kDownlinkRate, .recent_share = kDownlinkRate / 40};
+  add_flow(1, 7);
+  add_flow(2, 8);
+  run_round();
+  EXPECT_GT(get_granted_ratio(1), 0.85 * 0.025);
+  EXPECT_GT(get_granted_ratio(2), 1.1 * 0.025);
+  EXPECT_EQ(output.satellites[1].grants.at(0).deadline_advance, 0s);
+  EXPECT_EQ(output.satellites[2].grants.at(0).deadline_advance, kMaxDeadlineAdvance);
+}
+
+TEST_F(RoundSolverTest, ADebtDoesNotDelayTheLastBytesOfABacklog) {
+  input.accounts[8] = {.credit_bytes = -kDownlinkRate, .recent_share = kDownlinkRate / 2};
+  add_flow(1, 7);
+  add_flow(2, 8, {kRanksPerPriority + 26, 0.01 * kDownlinkRate});
+  run_round();
+  EXPECT_NEAR(get_granted_ratio(2), 0.05, 0.001);
+}
+
+TEST_F(RoundSolverTest, OffersOnlyUnallocatedCapacityAsSpare) {
+  input.satellites[2].links.push_back({4, std::nullopt, kDownlinkRate});
+  add_flow(0, 7, {0, 0.2 * kDownlinkRate});
+  run_round();
+  EXPECT_EQ(output.satellites[1].spare_port, 2U);
+  add_flow(1, 8);
+  run_round();
+  EXPECT_EQ(output.satellites[1].spare_port, std::nullopt);
+}
+
+TEST_F(RoundSolverTest, StartRoutesPassTheNearestDownlinkAndFitTheirCommonLink) {
+  input.satellites[1].links.push_back({4, std::nullopt, kDownlinkRate});
+  input.satellites[2].links[0].capacity = 1.5 * kDownlinkRate;
+  run_round();
+  const std::vector<StartRoute> routes = output.satellites[2].start_routes;
+  ASSERT_EQ(routes.size(), 2);
+  EXPECT_EQ(routes[0].rate.to_bytes_per_second(), kDownlinkRate);
+  EXPECT_EQ(routes[1].rate.to_bytes_per_second(), kDownlinkRate / 2);
+  EXPECT_LT(routes[0].delay, routes[1].delay);
+  EXPECT_EQ(output.satellites[1].label_ports.at(routes[0].label), std::nullopt);
+  EXPECT_EQ(output.satellites[1].label_ports.at(routes[1].label), 1U);
+  add_flow(1, 7);
+  run_round();
+  EXPECT_TRUE(output.satellites[2].start_routes.empty());
+}
+
+TEST_F(RoundSolverTest, AQueueAboveItsTargetLowersTheGrantsAndOneBelowItRaisesThem) {
+  add_flow(2, 7);
+  input.satellites[0].max_queue_bytes = 1e5;
+  run_round();
+  EXPECT_GT(get_granted_ratio(2), 1.05);
+  input.satellites[0].queued_bytes = 2e5;
+  run_round();
+  EXPECT_LT(get_granted_ratio(2), 0.95);
+}
+
+TEST_F(RoundSolverTest, IgnoresALinkThatOnlyOneEndReports) {
+  add_flow(2, 7);
+  input.satellites[1].links.pop_back();
+  run_round();
+  EXPECT_FALSE(output.satellites[2].has_path);
+  EXPECT_EQ(get_granted_ratio(2), 0);
+}
+
+TEST_F(RoundSolverTest, AnExpressBurstBlocksFurtherOnesAndCostsAtMostATenthOfAnyMinute) {
+  add_flow(1, 7).express_bytes = 1e8;
+  add_flow(2, 8);
+  run_round();
+  EXPECT_FALSE(output.shares.at(0).may_send_express);
+  EXPECT_TRUE(output.shares.at(1).may_send_express);
+  input.satellites[1].flows[0].express_bytes = 0;
+  double ratio_sum = 0;
+  for (int round = 0; round < 300; ++round) {
+    run_round();
+    ratio_sum += get_granted_ratio(1) / 0.5;
+  }
+  EXPECT_LT(ratio_sum / 300, 0.99);
+  EXPECT_GT(ratio_sum / 300, 0.9);
+  EXPECT_TRUE(output.shares.at(0).may_send_express);
+}
+
+TEST_F(RoundSolverTest, ATenantKeepsFourFifthsOfItsShareWhileItRepaysAnExpressBurst) {
+  add_flow(1, 7).express_bytes = 2 * 0.01 * kDownlinkRate;
+  add_flow(2, 8).weight = 99;
+  run_round();
+  input.satellites[1].flows[0].express_bytes = 0;
+  for (int round = 0; round < 15; ++round) {
+    run_round();
+    ASSERT_GT(get_granted_ratio(1) / 0.01, 0.8) << round;
+  }
+}
+
+TEST_F(RoundSolverTest, SatellitesWithoutAPathDivideTheNextOneByWeight) {
+  input.satellites[0].links.erase(input.satellites[0].links.begin());
+  add_flow(1, 7).weight = 9;
+  add_flow(2, 8);
+  run_round();
+  EXPECT_EQ(output.satellites[1].fallback_fraction, 1);
+  EXPECT_NEAR(output.satellites[2].fallback_fraction, 0.2, 0.001);
+}
+
+TEST(TenantKeyTest, SeparatesTenantsWhoseNamesHaveTheSameHash) {
+  const FleetPolicy policy{{"plumless", {}}, {"buckeroo", {}}};
+  ASSERT_EQ(hash_name("plumless"), hash_name("buckeroo"));
+  EXPECT_NE(compute_tenant_key(policy, "plumless"), compute_tenant_key(policy, "buckeroo"));
+}
+
+}  // namespace
+}  // namespace crossflow

@@ -1,2 +1,0 @@
-crossflow_add_tests(operations crossflow_fleet_agent crossflow_operations crossflow_storage_store_backends
-                    crossflow_simulated_credentials crossflow_simulated_disk)

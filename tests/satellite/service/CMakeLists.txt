@@ -1,0 +1,1 @@
+crossflow_add_tests(satellite_service crossflow_satellite_service)

@@ -1,0 +1,1 @@
+crossflow_add_tests(spool crossflow_spool_format_1 crossflow_simulated_disk)

@@ -1,1 +1,0 @@
-crossflow_add_tests(storage_file_system crossflow_storage_spool crossflow_simulated_disk)

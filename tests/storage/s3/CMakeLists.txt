@@ -1,1 +1,0 @@
-crossflow_add_tests(storage_s3 crossflow_storage_s3 crossflow_simulated_disk)

@@ -1,1 +1,0 @@
-crossflow_add_tests(storage_spool crossflow_storage_spool_format_1 crossflow_simulated_disk)

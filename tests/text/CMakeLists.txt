@@ -1,1 +1,0 @@
-crossflow_add_tests(text crossflow_text crossflow_storage_file_system)
