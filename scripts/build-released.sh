@@ -3,7 +3,7 @@
 # tests/system/test_upgrade.py opens what these executables write.
 source "$(dirname "$0")/common.sh"
 
-readonly RELEASED_COMMITS=(1402ec3 1357db8 eda05ab)
+readonly RELEASED_COMMITS=(1402ec3 1357db8 eda05ab a541ae8)
 
 if [[ $(git rev-parse --is-shallow-repository) != false ]]; then
   echo "The upgrade tests will be skipped: this copy lacks the Git history that holds the earlier releases." >&2

@@ -54,7 +54,7 @@ def test_recovery_procedure_copies_a_conflicting_file_from_the_spool(fleet: Loca
 
 
 def test_every_known_issue_names_an_existing_test():
-    section = (REPOSITORY / "README.md").read_text().split("## Known issues")[1].split("\n## ")[0]
+    section = (REPOSITORY / "docs/known-issues.md").read_text()
     cells = re.findall(r"\| (`[^|]*) \|$", section, re.MULTILINE)
     names = re.findall(r"`(\w+)`", " ".join(cells))
     paths = [path for path in (REPOSITORY / "tests").rglob("*") if path.suffix in (".py", ".cpp")]

@@ -254,7 +254,7 @@ TEST(RevocationTest, OnlyALaterPublicationReplacesThePlanOfARevokedKey) {
   EXPECT_TRUE(fleet.run_until_all(5s, has_active_plan(next)));
 }
 
-// Expected to fail. README.md describes this known issue.
+// Expected to fail. docs/known-issues.md describes this known issue.
 TEST(RevocationTest, RevocationWithoutTheStoreKeepsASettingThatItsNodeLacks) {
   TestFleet fleet(2);
   ASSERT_TRUE(fleet.publish_policy(0, {sign_weight(fleet.nodes[0], "acme", 5)}));
@@ -386,7 +386,7 @@ TEST(FleetPlanTest, PlanThatAFullNodeRefusesToPublishDoesNotSpread) {
   EXPECT_FALSE(has_active_plan(plan)(fleet.nodes[1]));
 }
 
-/// Expected to fail. README.md describes this known issue.
+/// Expected to fail. docs/known-issues.md describes this known issue.
 TEST(FleetPlanTest, FullRelayForwardsAPlanThatExceedsItsBuffer) {
   TestFleet fleet = make_chain(3);
   fleet.nodes[1].disk.set_faults({.is_full = true});

@@ -346,7 +346,7 @@ TEST_F(OperationsTest, CancellationWithAnUnconfirmedExpiryBlocksNoLaterCommand) 
   EXPECT_EQ(get_state(id), Waiting);
 }
 
-// The following tests are expected to fail. README.md describes these known issues.
+// The following tests are expected to fail. docs/known-issues.md describes these known issues.
 
 TEST_F(LogRestoreTest, RestoreInPlaceOverwritesNoCommandOfANodeThatStartsMeanwhile) {
   const CommandState state = run_restore(/*restarts_ground_node=*/true);

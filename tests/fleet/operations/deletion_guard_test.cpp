@@ -169,7 +169,7 @@ TEST_F(DeletionGuardTest, SuccessAfterAFailedCopyOutlastsOtherFinishedCommands) 
   EXPECT_EQ(wait_for_command(submit_ordered_command(make_cancellation("scene")).value(), 20s), Succeeded);
 }
 
-/// Expected to fail. README.md describes this known issue.
+/// Expected to fail. docs/known-issues.md describes this known issue.
 TEST_F(DeletionGuardTest, CopyIsAcceptedAfterTenThousandFailedCopies) {
   add_finished_copies(10'000, Failed, "export");
   const bool is_accepted = submit_ordered_command(make_export("further")).has_value();
@@ -199,7 +199,7 @@ TEST_F(DeletionGuardTest, LargeCommandsAreRefusedBeforeASnapshotBecomesUnreadabl
   EXPECT_EQ(refused.error().code, ErrorCode::NoSpace);
 }
 
-/// Expected to fail. README.md describes this known issue.
+/// Expected to fail. docs/known-issues.md describes this known issue.
 TEST_F(DeletionGuardTest, LargeCommandIsAcceptedBelowTheCountLimit) {
   const bool is_accepted = submit_after_large_commands().has_value();
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_accepted), "is_accepted");
