@@ -338,6 +338,8 @@ bool Receiver::is_backlogged() const {
 
 StoreMonitor& Receiver::get_store_monitor() { return implementation_->scheduler_.get_monitor(); }
 
+const WriteTimer& Receiver::get_write_timer() const { return implementation_->scheduler_.get_write_timer(); }
+
 const ReceiverCounters& Receiver::get_counters() const { return implementation_->counters_; }
 
 }  // namespace crossflow

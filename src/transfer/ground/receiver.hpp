@@ -19,6 +19,7 @@ class Credentials;
 class DeliveryStore;
 class FileSystem;
 class StoreMonitor;
+class WriteTimer;
 
 struct ReceiverSettings {
   SymbolFormat symbol_format;
@@ -88,6 +89,7 @@ class Receiver {
   [[nodiscard]] bool is_backlogged() const;
   [[nodiscard]] const ReceiverCounters& get_counters() const;
   [[nodiscard]] StoreMonitor& get_store_monitor();
+  [[nodiscard]] const WriteTimer& get_write_timer() const;
 
  private:
   class Implementation;

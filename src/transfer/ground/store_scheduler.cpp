@@ -121,6 +121,8 @@ void StoreScheduler::start_segment_job(std::size_t store_index, SegmentQueue& qu
   }
   if (job->tasks.empty()) return queue.finish_job(*job);
   job->start_time = now;
+  job->write_class = make_write_class(store_index, job->streams.front().assembly->get_layout().content.length);
+  write_timer_.start_write(job->write_class, now);
   monitor_.submit_call(
       store_index, now,
       [this, running_job = *job, wall_time]() mutable {
@@ -161,6 +163,7 @@ void StoreScheduler::run_segment_job(SegmentJob& job, WallTime wall_time) const 
 
 void StoreScheduler::finish_segment_job(SegmentQueue& queue, SegmentJob job, TimePoint now) {
   queue.finish_job(job);
+  write_timer_.finish_write(job.write_class, job.start_time, now);
   for (const auto& [probe, result] : job.probe_results) monitor_.record_probe(probe, result, job.start_time, now);
   for (std::size_t index = 0; index < job.results.size(); ++index) {
     const SegmentResult& result = job.results[index];

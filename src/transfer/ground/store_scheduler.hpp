@@ -8,6 +8,7 @@
 #include "transfer/ground/release_protocol.hpp"
 #include "transfer/ground/store_job_limits.hpp"
 #include "transfer/ground/store_monitor.hpp"
+#include "transfer/ground/write_timer.hpp"
 
 namespace crossflow {
 
@@ -48,6 +49,7 @@ class StoreScheduler {
   [[nodiscard]] std::weak_ptr<const StreamAssembly> find_space_waiter(const FileKey& file) const;
 
   [[nodiscard]] StoreMonitor& get_monitor() { return monitor_; }
+  [[nodiscard]] const WriteTimer& get_write_timer() const { return write_timer_; }
 
   void poll(TimePoint now, WallTime wall_time, bool is_backlogged);
   [[nodiscard]] OptionalTime get_wake_time() const;
@@ -59,6 +61,7 @@ class StoreScheduler {
     std::vector<SegmentResult> results;  ///< One for each task.
     std::map<StoreProbe, Result<>> probe_results;
     TimePoint start_time;
+    WriteClass write_class = 0;
   };
 
   /// Each store has its own job limits, so one that hangs delays no job of another. Small files and large segments
@@ -113,6 +116,7 @@ class StoreScheduler {
   ReceiverCounters& counters_;
   Random random_;
   StoreMonitor monitor_;
+  WriteTimer write_timer_;
   std::vector<StoreQueues> queues_;  ///< By store index.
   /// The latest segments that a working store has refused. They are retried outside the backlog, so the end of the
   /// refusal is detected without a retransmission.
