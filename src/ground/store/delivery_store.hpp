@@ -121,6 +121,12 @@ class DeliveryStore {
   [[nodiscard]] virtual std::size_t get_store_count() const { return 1; }
   [[nodiscard]] virtual DeliveryStore& get_store(std::size_t /*store_index*/) { return *this; }
   [[nodiscard]] virtual std::size_t get_store_index(const FileKey& /*key*/) const { return 0; }
+  /// The stores that hold content, each with its own speed. They differ from the above if the calls choose among them.
+  [[nodiscard]] virtual std::size_t get_content_store_count() const { return get_store_count(); }
+  /// Does not block. Returns the content store that further writes of `key` go to, or nullopt if that is not known yet.
+  [[nodiscard]] virtual std::optional<std::size_t> find_content_store_index(const FileKey& key) const {
+    return get_store_index(key);
+  }
   /// True if each operation of the store waits for a network request, so that many calls must overlap.
   [[nodiscard]] virtual bool is_remote(std::size_t /*store_index*/) const { return false; }
   /// Durably creates and then removes a record of `byte_count` > 0 bytes that belongs to no tenant. This distinguishes
