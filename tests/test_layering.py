@@ -9,7 +9,7 @@ FLIGHT_LAYERS = [
     "base/core",
     "mesh/bargaining base/coding base/crypto base/naming base/text base/wire",
     "mesh/allocation fleet/channel mesh/link base/file_system api/tenant_access transfer/format",
-    "mesh/control mesh/forwarding satellite/spool",
+    "base/sqlite mesh/control mesh/forwarding satellite/spool",
     "fleet/documents migration/spool_format_1 transfer/source",
     "fleet/commands fleet/agent",
     "node/common",
@@ -22,7 +22,7 @@ FLIGHT_LAYERS = [
     "cli/flight",
 ]
 GROUND_LAYERS = [
-    "fleet/authority fleet/contact_plan fleet/pages/common ground/s3",
+    "fleet/authority fleet/contact_plan fleet/pages/common ground/database ground/s3",
     "ground/store",
     "ground/ledger/release_protocol",
     "ground/ledger/store_backends",

@@ -1,2 +1,1 @@
-find_package(SQLite3 REQUIRED)
-crossflow_add_module(spool_format_1 crossflow_spool SQLite::SQLite3)
+crossflow_add_module(spool_format_1 crossflow_spool crossflow_sqlite)

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "migration/spool_format_1/sqlite_vfs.hpp"
+#include "base/sqlite/sqlite_vfs.hpp"
 
 namespace crossflow {
 namespace {

@@ -1,26 +1,14 @@
 #include "tests/ground/store/minio_server.hpp"
 
-#include <netinet/in.h>
 #include <sys/prctl.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
 #include <thread>
 
+#include "tests/support/free_port.hpp"
+
 namespace crossflow {
-namespace {
-
-std::uint16_t find_free_port() {
-  const int descriptor = ::socket(AF_INET, SOCK_STREAM, 0);
-  sockaddr_in address{.sin_family = AF_INET, .sin_addr = {htonl(INADDR_LOOPBACK)}};
-  socklen_t size = sizeof(address);
-  CROSSFLOW_CHECK(::bind(descriptor, reinterpret_cast<sockaddr*>(&address), size) == 0);
-  CROSSFLOW_CHECK(::getsockname(descriptor, reinterpret_cast<sockaddr*>(&address), &size) == 0);
-  ::close(descriptor);
-  return ntohs(address.sin_port);
-}
-
-}  // namespace
 
 bool MinioServer::is_installed() {
   const bool is_executable = ::access(MINIO_PROGRAM, X_OK) == 0;

@@ -1,7 +1,7 @@
 // Spools of format 1 under faults. tests/system/test_upgrade.py uses those of the released executable.
 #include <gmock/gmock.h>
 
-#include "migration/spool_format_1/sqlite_vfs.hpp"
+#include "base/sqlite/sqlite_vfs.hpp"
 #include "tests/satellite/spool/spool_fixture.hpp"
 
 namespace crossflow {

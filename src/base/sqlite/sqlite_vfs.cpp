@@ -1,4 +1,4 @@
-#include "migration/spool_format_1/sqlite_vfs.hpp"
+#include "base/sqlite/sqlite_vfs.hpp"
 
 #include <algorithm>
 

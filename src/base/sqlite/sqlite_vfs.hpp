@@ -1,4 +1,4 @@
-// Runs SQLite on a FileSystem, so that fault tests cover the migration of a spool of format 1.
+// Runs SQLite on a FileSystem, so that fault tests cover the databases on a simulated disk.
 #pragma once
 
 #include <sqlite3.h>

@@ -1,0 +1,146 @@
+-- The tables of the release protocol (docs/durability.md), for PostgreSQL 15 and SQLite 3.40. The stores' journals can
+-- rebuild `files`, `releases` and `cancelled_products`. Times are Unix microseconds, and no invariant depends on them.
+-- Each statement is idempotent.
+
+CREATE TABLE IF NOT EXISTS catalog_state (
+  singleton BIGINT PRIMARY KEY CHECK (singleton = 1),
+  schema_version BIGINT NOT NULL,
+  epoch BIGINT NOT NULL,                -- Each recovery starts a higher one.
+  incarnation TEXT NOT NULL,            -- The value of get_incarnation() at the start of the epoch.
+  is_recovered BIGINT NOT NULL,         -- While it is 0, `files` and `releases` may be incomplete.
+  claim_number BIGINT NOT NULL          -- Of the latest claim. It never repeats, because it starts with the epoch.
+);
+INSERT INTO catalog_state VALUES (1, 1, 0, '', 0, 0) ON CONFLICT DO NOTHING;
+
+-- Always empty. A transaction aborts itself by inserting NULL, so it needs no round trip while it holds the lock.
+CREATE TABLE IF NOT EXISTS assertions (is_satisfied BIGINT NOT NULL);
+
+-- A store whose latest epoch record is not listed here has been used with another catalog.
+CREATE TABLE IF NOT EXISTS epochs (epoch BIGINT PRIMARY KEY, nonce BIGINT NOT NULL);
+
+CREATE TABLE IF NOT EXISTS stores (
+  store_id BIGINT PRIMARY KEY,          -- The index in store.locations.
+  location TEXT NOT NULL,
+  state TEXT NOT NULL CHECK (state IN ('active', 'draining', 'retired', 'lost')),
+  generation BIGINT NOT NULL,           -- These four are the identity that the fleet remembers.
+  creation_time_ms BIGINT NOT NULL,
+  identity_id BIGINT NOT NULL,
+  lineage_id BIGINT NOT NULL,
+  adoption_epoch BIGINT NOT NULL,       -- In which it got that identity. It may lack what earlier sessions wrote.
+  recorded_epoch BIGINT NOT NULL,       -- Of the latest epoch record that the store is known to have.
+  imported_epoch BIGINT NOT NULL        -- The latest epoch whose recovery has imported the store's journal.
+);
+
+-- One writer's chain of journal entries in one store.
+CREATE TABLE IF NOT EXISTS sessions (
+  session_id BIGINT PRIMARY KEY,        -- Ascending. The bits above the lowest 32 are the epoch.
+  store_id BIGINT NOT NULL,
+  node_id BIGINT NOT NULL,
+  nonce BIGINT NOT NULL,
+  state TEXT NOT NULL CHECK (state IN ('open', 'fenced', 'imported', 'closed')),
+  last_entry BIGINT NOT NULL,           -- A store that lacks this entry has been restored.
+  settled_entry BIGINT NOT NULL,        -- The proposals up to this entry have their outcome here and in the journal.
+  claim_number BIGINT NOT NULL,         -- That of the catalog when last_entry was set.
+  renewal_count BIGINT NOT NULL         -- A collector closes a session whose count has stopped.
+);
+CREATE INDEX IF NOT EXISTS unclosed_sessions ON sessions (store_id) WHERE state <> 'closed';
+
+-- The proposals that are in progress. A new claim revokes the earlier ones of its file ID, but waits for a pinned one.
+CREATE TABLE IF NOT EXISTS claims (
+  session_id BIGINT NOT NULL,
+  proposal_number BIGINT NOT NULL,
+  claim_number BIGINT NOT NULL,
+  tenant TEXT NOT NULL,
+  file_id TEXT NOT NULL,
+  product TEXT NOT NULL,
+  attempt_id TEXT NOT NULL,             -- Empty for a cancellation.
+  state TEXT NOT NULL CHECK (state IN ('active', 'pinned', 'revoked')),
+  PRIMARY KEY (session_id, proposal_number)
+) /* WITHOUT ROWID */;
+CREATE INDEX IF NOT EXISTS claims_by_file ON claims (tenant, file_id);
+
+-- The ledger. Rows are never deleted. `outcome` changes only to and from 'unresolved'.
+CREATE TABLE IF NOT EXISTS files (
+  file_number BIGINT PRIMARY KEY,       -- Ascending, so that only the index of file IDs gets random writes.
+  store_id BIGINT NOT NULL,
+  session_id BIGINT NOT NULL,           -- With proposal_number, names the proposal that won.
+  proposal_number BIGINT NOT NULL,
+  entry_number BIGINT NOT NULL,         -- The journal entry of the proposal, or 0 once an operator has confirmed it.
+  size BIGINT NOT NULL,
+  accept_time BIGINT NOT NULL,
+  release_time BIGINT NOT NULL,
+  certificate_id BIGINT NOT NULL,
+  tenant TEXT NOT NULL,
+  file_id TEXT NOT NULL,
+  outcome TEXT NOT NULL CHECK (outcome IN ('release', 'cancel', 'unresolved', 'lost')),
+  attempt_id TEXT NOT NULL,             -- Part of the key of an S3 object.
+  name TEXT NOT NULL,
+  satellite TEXT NOT NULL,
+  product TEXT NOT NULL,                -- Empty for a file that belongs to none.
+  metadata TEXT NOT NULL,               -- The signed JSON text, unchanged. jsonb would normalize it.
+  manifest_hash BYTEA NOT NULL,
+  sha256 BYTEA NOT NULL,
+  signature BYTEA NOT NULL
+);
+-- A lookup by file ID must repeat this condition, because an ID can be released again after a loss.
+CREATE UNIQUE INDEX IF NOT EXISTS files_by_id ON files (tenant, file_id) WHERE outcome <> 'lost';
+CREATE INDEX IF NOT EXISTS unresolved_files ON files (store_id) WHERE outcome = 'unresolved';
+
+-- The release log. A row is inserted in the transaction in which its file gets the outcome 'release'.
+CREATE TABLE IF NOT EXISTS releases (
+  tenant TEXT NOT NULL,                 -- Key columns come first, or integrity_check of SQLite 3.40 reports false NULLs.
+  sequence BIGINT NOT NULL,             -- The tenant's MAX(sequence) + 1. A SEQUENCE object would leave gaps.
+  file_number BIGINT NOT NULL UNIQUE,
+  release_time BIGINT NOT NULL,
+  size BIGINT NOT NULL,
+  PRIMARY KEY (tenant, sequence)
+) /* WITHOUT ROWID */;
+CREATE INDEX IF NOT EXISTS releases_by_time ON releases (tenant, release_time, size);
+
+-- A cursor is (epoch, sequence). It resumes after the minimum of its sequence and the last_sequence of later epochs.
+-- A tenant without a row for one of `epochs` had no release at its start.
+CREATE TABLE IF NOT EXISTS cursor_limits (
+  tenant TEXT NOT NULL,
+  epoch BIGINT NOT NULL,
+  last_sequence BIGINT NOT NULL,        -- Before this epoch's recovery added releases.
+  PRIMARY KEY (tenant, epoch)
+);
+
+-- Every tenant that has a row in `files`.
+CREATE TABLE IF NOT EXISTS tenants (tenant TEXT PRIMARY KEY);
+
+CREATE TABLE IF NOT EXISTS certificates (certificate_id BIGINT PRIMARY KEY, certificate BYTEA NOT NULL);
+
+CREATE TABLE IF NOT EXISTS cancelled_products (
+  tenant TEXT NOT NULL,
+  product TEXT NOT NULL,
+  PRIMARY KEY (tenant, product)
+);
+
+-- A file of several segments. Losing these rows only makes the source send again.
+CREATE TABLE IF NOT EXISTS uploads (
+  upload_id BIGINT PRIMARY KEY,         -- Random. Names the staging directory or the object.
+  tenant TEXT NOT NULL,
+  file_id TEXT NOT NULL,
+  staging_hash BYTEA,                   -- The manifest hash or the upload key. NULL once the upload is abandoned.
+  store_id BIGINT NOT NULL,
+  handle TEXT,                          -- The store's own ID. NULL until the store has the upload.
+  size BIGINT NOT NULL,
+  segment_bytes BIGINT NOT NULL,
+  remaining_bytes BIGINT NOT NULL,      -- An estimate of the load that the upload has yet to put on its store.
+  manifest BYTEA,
+  lease_time BIGINT NOT NULL,
+  UNIQUE (tenant, file_id, staging_hash)
+);
+CREATE INDEX IF NOT EXISTS uploads_by_store ON uploads (store_id);
+
+-- A row is inserted once its segment is durable.
+CREATE TABLE IF NOT EXISTS segments (
+  upload_id BIGINT NOT NULL,
+  segment_index BIGINT NOT NULL,
+  checksum BIGINT,                      -- For the read-back in a directory.
+  sha256 BYTEA NOT NULL,
+  hash_step BYTEA,                      -- The file's SHA-256 state before and after the segment.
+  entity_tag TEXT NOT NULL,
+  PRIMARY KEY (upload_id, segment_index)
+) /* WITHOUT ROWID */;

@@ -1,0 +1,1 @@
+crossflow_add_tests(database crossflow_database crossflow_simulated_disk crossflow_store)
