@@ -1,4 +1,4 @@
-// MD5, only for the HTTP header Content-MD5. It detects accidental damage, and nothing deliberate.
+// MD5, only for the HTTP headers Content-MD5 and ETag. It detects accidental damage, and nothing deliberate.
 #pragma once
 
 #include <memory>

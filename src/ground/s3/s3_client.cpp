@@ -10,6 +10,7 @@
 
 #include "base/core/backoff.hpp"
 #include "base/core/timestamp.hpp"
+#include "base/crypto/md5.hpp"
 #include "base/crypto/sha256.hpp"
 #include "ground/s3/aws_profile.hpp"
 #include "ground/s3/s3_signature.hpp"
@@ -18,6 +19,7 @@ namespace crossflow {
 namespace {
 
 constexpr std::size_t kChecksumCharacterCount = 44;
+constexpr std::size_t kMd5Bytes = 16;
 
 std::string encode_key(std::string_view key) {
   const std::size_t separator = key.find('/');
@@ -57,9 +59,11 @@ bool has_operation_result(const S3Request& request, const S3Response& response, 
   const bool has_upload_id = request.query.contains("uploadId");
   // A false success of AbortMultipartUpload leaves only unused parts, so an empty 200 is accepted for it.
   if (request.method == "DELETE") return response.status == 204 || (has_upload_id && response.body.empty());
-  if (request.method == "PUT" && !response.body.empty() && !response.has_request_id) return false;
+  // No list confirms a part.
+  if (request.method == "PUT" && has_upload_id && !response.body.empty() && !response.has_request_id) return false;
   if (request.method == "PUT" || request.query.empty()) return request.key.empty() || !response.entity_tag.empty();
-  if (request.method == "GET") return !root.child("IsTruncated").empty();
+  // rclone omits IsTruncated from a complete list of parts.
+  if (request.method == "GET") return root.child("IsTruncated") || std::string_view(root.name()) == "ListPartsResult";
   if (request.query.contains("uploads")) return !root.child("UploadId").empty();
   return std::string_view(root.name()) == (has_upload_id ? "CompleteMultipartUploadResult" : "DeleteResult");
 }
@@ -90,6 +94,16 @@ std::string remove_quotes(std::string entity_tag) {
   return entity_tag;
 }
 
+/// Returns whether the ETag of `reply` is the MD5 of the object that was written or read, which no static page has.
+bool has_content_entity_tag(const S3Request& request, const CurlResponse& reply) {
+  Md5 md5;
+  for (const ByteView piece : request.body) md5.update(piece);
+  if (request.method != "PUT") md5.update(as_byte_view(reply.body));
+  const Result<Bytes> digest = parse_hex(remove_quotes(reply.entity_tag));
+  return request.method != "HEAD" && digest && digest->size() == kMd5Bytes &&
+         encode_digest(*digest) == md5.finish_as_base64();
+}
+
 /// Returns whether the first object of `list` has `key` and `entity_tag`.
 bool is_object_listed(const CurlResponse& list, const std::string& key, const std::string& entity_tag) {
   pugi::xml_document document;
@@ -106,10 +120,9 @@ bool is_object_listed(const CurlResponse& list, const std::string& key, const st
 std::string encode_s3_checksum(const Digest& digest) { return encode_digest(digest); }
 
 std::string make_md5_header(ByteView body) {
-  Digest digest{};
-  unsigned size = 0;  // Stays 0 if a FIPS policy excludes MD5. The store then refuses the request.
-  EVP_Digest(body.data(), body.size(), digest.data(), &size, EVP_md5(), nullptr);
-  return "Content-MD5: " + encode_digest(ByteView(digest).first(size));
+  Md5 md5;  // If a FIPS policy excludes MD5, the header is empty, and the store refuses the request.
+  md5.update(body);
+  return "Content-MD5: " + md5.finish_as_base64();
 }
 
 std::optional<Digest> parse_s3_checksum(std::string_view text) {
@@ -202,12 +215,9 @@ std::set<std::size_t> S3Client::find_unconfirmed_replies(std::span<const S3Reque
   for (std::size_t reply_index = 0; reply_index < replies.size(); ++reply_index) {
     const Result<CurlResponse>& reply = replies[reply_index];
     const S3Request& request = requests[request_indices[reply_index]];
-    if (!reply || reply->status / 100 != 2) continue;
-    if (reply->has_request_id) {
-      has_seen_request_id_ = true;
-    } else if (has_seen_request_id_) {
-      unconfirmed_indices.insert(request_indices[reply_index]);
-    } else if (!request.key.empty() && request.query.empty() && request.method != "DELETE") {
+    if (!reply || reply->status / 100 != 2 || reply->has_request_id) continue;
+    if (!request.key.empty() && request.query.empty() && request.method != "DELETE" &&
+        !has_content_entity_tag(request, *reply)) {
       // A key precedes all others that start with it.
       list_requests.push_back(make_signed_request(
           {.method = "GET",

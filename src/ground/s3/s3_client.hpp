@@ -1,7 +1,6 @@
 // Signed S3 requests over libcurl, with retries.
 #pragma once
 
-#include <atomic>
 #include <set>
 
 #include "ground/s3/curl_pool.hpp"
@@ -55,7 +54,8 @@ class S3Client {
   /// error.
   Error fetch_absence_error(const std::string& key, const AwsCredentials& credentials);
   /// Returns those `request_indices` whose 2xx reply a gateway may have sent in place of the server. Its static page
-  /// has an ETag too, so without x-amz-request-id a list must confirm the key and the ETag of a reply about an object.
+  /// has an ETag too, so a reply about an object needs x-amz-request-id, the content's MD5 as its ETag, or a list that
+  /// confirms its key and ETag. Each reply is judged by itself, because some servers send the header only at times.
   std::set<std::size_t> find_unconfirmed_replies(std::span<const S3Request> requests,
                                                  std::span<const std::size_t> request_indices,
                                                  std::span<const Result<CurlResponse>> replies,
@@ -65,7 +65,6 @@ class S3Client {
 
   const S3Settings settings_;
   CurlPool pool_;
-  std::atomic<bool> has_seen_request_id_ = false;  ///< Some servers never send one.
   std::mutex mutex_;
   /// Until this time requests fail at once, so that a batch waits for an unreachable store only once.
   TimePoint outage_end_time_;

@@ -50,8 +50,6 @@ Result<S3Parts> S3MultipartUpload::list_parts() const {
     pugi::xml_document document;
     document.load_buffer(response.body.data(), response.body.size());
     const pugi::xml_node root = document.document_element();
-    if (!root.child("IsTruncated"))
-      return make_error(ErrorCode::Unavailable, "the reply to a request for the parts of {} is not a list", key);
     const std::size_t previous_count = parts.size();
     for (const pugi::xml_node part : root.children("Part")) {
       parts[part.child("PartNumber").text().as_uint() - 1] = {part.child_value("ETag"),

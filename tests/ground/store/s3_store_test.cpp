@@ -5,6 +5,7 @@
 #include <atomic>
 #include <latch>
 
+#include "ground/s3/s3_multipart.hpp"
 #include "tests/ground/store/mock_s3_server.hpp"
 #include "tests/support/storage_support.hpp"
 
@@ -349,6 +350,43 @@ TEST_F(S3StoreTest, ServerWithoutRequestIdsIsUsableWithAnyContentType) {
   });
   store = require_value(open_s3_store(server.get_settings(), 2));
   expect_delivery();
+}
+
+TEST_F(S3StoreTest, ServerWithRequestIdsOnOnlySomeRepliesIsUsable) {
+  server.set_interceptor([](Request& request, const auto& execute) {
+    Response response = execute();
+    response.has_request_id = request.operation == "PutObject" || request.operation == "ListObjects";
+    return response;
+  });
+  store = require_value(open_s3_store(server.get_settings(), 2));
+  expect_delivery();
+}
+
+TEST_F(S3StoreTest, EntityTagThatIsTheMd5OfTheContentNeedsNoList) {
+  server.set_interceptor([](Request& request, const auto& /*execute*/) {
+    if (request.operation == "ListObjects") return MockS3Server::make_failure(501, "NotImplemented");
+    return Response{.body = request.key.ends_with("intact") ? "abc" : "page",
+                    .entity_tag = R"("900150983cd24fb0d6963f7d28e17f72")",
+                    .has_request_id = false};
+  });
+  S3Client client(server.get_settings());
+  const auto send_put = [&](std::string_view content) {
+    const std::array body{as_byte_view(content)};
+    return client.send_request({.method = "PUT", .key = "key", .body = body});
+  };
+  EXPECT_TRUE(client.send_request({"GET", "intact"}));
+  EXPECT_TRUE(send_put("abc"));
+  EXPECT_THAT(describe_result(client.send_request({"GET", "other"})), StartsWith("unavailable"));
+  EXPECT_THAT(describe_result(send_put("abd")), StartsWith("unavailable"));
+}
+
+TEST_F(S3StoreTest, ListOfPartsNeedsNoIsTruncated) {
+  S3Client client(server.get_settings());
+  const S3MultipartUpload upload{&client, "key", "id"};
+  fail_requests("ListParts", 100, {200, "<ListPartsResult><Part><PartNumber>1</PartNumber></Part></ListPartsResult>"});
+  EXPECT_EQ(require_value(upload.list_parts()).size(), 1);
+  fail_requests("ListParts", 100, {200, "<html><body>maintenance</body></html>"});
+  EXPECT_THAT(describe_result(upload.list_parts()), StartsWith("unavailable"));
 }
 
 TEST_F(S3StoreTest, ReplyOfAGatewayIsNeitherAnAbsenceNorASuccess) {
