@@ -297,3 +297,10 @@ def test_adoption_needs_no_state_volume(fleet: LocalFleet) -> None:
     operator.run_command("adopt-spool", "source")
     wait_until(lambda: operator.get_node("source")["journal_id"])
     wait_until(lambda: not source.get_faults())
+
+
+def test_command_that_needs_the_absent_store_exits_as_unavailable(fleet: LocalFleet) -> None:
+    start_commanded_fleet(fleet)
+    hide_store(fleet)
+    for arguments in ["set", "source", "log.level=debug"], ["rotate-key", "source"]:
+        assert "cannot be ordered" in Operator(fleet).run_command(*arguments, exit_code=4).stderr

@@ -33,7 +33,8 @@ Result<std::vector<Json>> CommandClient::submit_commands(std::span<const std::st
                                                          commands::Command command) {
   ASSIGN_OR_RETURN(const Targets targets, fetch_targets());
   if (!targets.log_error.empty() && get_resource(command) != 0)
-    return make_error(ErrorCode::Io, "the command was not issued, because it cannot be ordered: {}", targets.log_error);
+    return make_error(ErrorCode::Unavailable, "the command was not issued, because it cannot be ordered: {}",
+                      targets.log_error);
   const WallTime now = WallTime::clock::now();
   command.set_issue_time_ms(now.time_since_epoch() / 1ms);
   command.set_expiry_time_ms((now + lifetime_).time_since_epoch() / 1ms);
