@@ -214,12 +214,12 @@ def test_bucket_receives_real_names_with_the_credentials_of_its_tenant(site, req
     assert site.read_json(*arguments, env=environment) == []
 
 
-def test_every_valid_name_gets_a_path_and_the_mode_of_the_umask(site):
+def test_every_valid_name_gets_a_path_and_no_access_for_others(site):
     for index, name in enumerate(["by-id", "scene", "scene", ".partial-1"]):
         site.send_file(str(index), name)
         assert site.run_releases("deliver", "--to", "inbox", umask=0o022) == [str(index)]
     assert sorted(read_tree(site.inbox).values()) == list("0123")
-    assert {(path.name[0] == ".", path.stat().st_mode & 0o777) for path in site.inbox.iterdir()} == {(False, 0o644)}
+    assert {(path.name[0] == ".", path.stat().st_mode & 0o777) for path in site.inbox.iterdir()} == {(False, 0o640)}
 
 
 def test_retention_removes_only_copied_files_and_the_backlog_shows_the_rest(site, webhook):

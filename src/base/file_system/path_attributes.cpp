@@ -8,6 +8,7 @@
 #include <unistd.h>
 
 #include <array>
+#include <cstdio>
 
 #include "base/core/posix.hpp"
 #include "base/core/random.hpp"
@@ -100,7 +101,11 @@ Result<> copy_directory_permissions(FileSystem& file_system, const std::string& 
   // A directory can inherit a group that its owner may not assign.
   if (::chown(target.c_str(), -1, status.stx_gid) != 0 && errno != EPERM)
     return make_path_error("set the group of", target);
-  if (::chmod(target.c_str(), status.stx_mode & ALLPERMS) != 0) return make_path_error("set the mode of", target);
+  // RestrictSUIDSGID of the packaged service refuses a mode with a set-ID bit, even one that `target` has inherited.
+  ASSIGN_OR_RETURN(const auto target_status, read_status(target));
+  const mode_t mode = status.stx_mode & (ACCESSPERMS | S_ISVTX);
+  if ((target_status.stx_mode & (ACCESSPERMS | S_ISVTX)) != mode && ::chmod(target.c_str(), mode) != 0)
+    return make_path_error("set the mode of", target);
   RETURN_IF_ERROR(copy_acl(source, kAccessAclName, target, kAccessAclName));
   return copy_acl(source, kDefaultAclName, target, kDefaultAclName);
 }
@@ -120,9 +125,12 @@ Result<> copy_quota_project(FileSystem& file_system, const std::string& source, 
     return make_path_error("read the quota project of", target);
   attributes.fsx_projid = source_attributes.fsx_projid;
   attributes.fsx_xflags |= FS_XFLAG_PROJINHERIT;
-  if (::ioctl(directory.get(), FS_IOC_FSSETXATTR, &attributes) != 0)
-    return make_path_error("set the quota project of", target);
-  return {};
+  if (::ioctl(directory.get(), FS_IOC_FSSETXATTR, &attributes) == 0) return {};
+  if (errno != EINVAL) return make_path_error("set the quota project of", target);
+  // Only the initial user namespace may change a project. Elsewhere, a directory can only inherit one.
+  const std::string heir = fmt::format("{}/.{}", source, target.substr(target.rfind('/') + 1));
+  if (::mkdir(heir.c_str(), S_IRWXU) != 0) return make_path_error("create", heir);
+  return ::rename(heir.c_str(), target.c_str()) == 0 ? Result<>() : make_path_error("rename", heir);
 }
 
 Result<> initialize_default_acl(FileSystem& file_system, const std::string& source, const std::string& target) {

@@ -19,10 +19,10 @@ Result<std::uint64_t> read_creation_time_ms(const std::string& path);
 /// Fails unless the process may create entries in the directory `path`.
 Result<> check_writable_directory(FileSystem& file_system, const std::string& path);
 
-/// Gives the directory `target` the group, the mode and the ACLs of the directory `source`.
+/// Gives the directory `target` the group, the permission bits and the ACLs of the directory `source`.
 Result<> copy_directory_permissions(FileSystem& file_system, const std::string& source, const std::string& target);
-/// Gives the directory `target` the quota project that the entries of the directory `source` inherit, if any. A link or
-/// a rename into another project fails with EXDEV.
+/// Gives the empty directory `target` the quota project that the entries of the directory `source` inherit, if any. A
+/// link or a rename into another project fails with EXDEV.
 Result<> copy_quota_project(FileSystem& file_system, const std::string& source, const std::string& target);
 /// Makes the access ACL of `source`, if it has one, the default ACL of the directory `target`, unless that has one.
 Result<> initialize_default_acl(FileSystem& file_system, const std::string& source, const std::string& target);

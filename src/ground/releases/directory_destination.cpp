@@ -2,6 +2,7 @@
 // directory that the tenant can list but not change, and only their owner can read them there. A handle has the copy's
 // name, and a second line with its final mode. If another user has that directory, a copy gets one of its own, and its
 // handle a third line. A handle of an earlier version names a plain file, or a directory.
+#include <acl/libacl.h>
 #include <fcntl.h>
 #include <sys/file.h>
 #include <sys/stat.h>
@@ -61,7 +62,7 @@ std::string get_entry_name(const std::string& handle, bool is_shared) {
 std::optional<mode_t> find_final_mode(std::string_view handle) {
   take_field(handle, '\n');
   mode_t mode = 0;
-  return take_number(handle, '\n', mode) ? std::optional(mode & 0666) : std::nullopt;
+  return take_number(handle, '\n', mode) ? std::optional(mode & 0660) : std::nullopt;
 }
 
 bool uses_shared_directory(const std::string& handle) {
@@ -99,13 +100,40 @@ void try_change_owner(const FileDescriptor& descriptor, std::optional<uid_t> own
   if (owner) std::ignore = ::fchown(descriptor.get(), *owner, static_cast<gid_t>(-1));
 }
 
+/// Gives the owner of the destination `root` the access that the group has to the new `entry`. Other users get none,
+/// whatever the umask is. On a volume without ACLs, the tenant needs the entry's group.
+void try_grant_destination_owner(const FileDescriptor& root, const FileDescriptor& entry) {
+  struct stat root_status{};
+  struct stat status{};
+  if (::fstat(root.get(), &root_status) != 0 || ::fstat(entry.get(), &status) != 0 ||
+      root_status.st_uid == status.st_uid || root_status.st_uid == 0)
+    return;
+  acl_t acl = acl_get_fd(entry.get());
+  if (acl == nullptr) return;
+  const auto add_entry = [&](acl_tag_t tag) {
+    acl_entry_t added = nullptr;
+    acl_permset_t permissions = nullptr;
+    if (acl_create_entry(&acl, &added) != 0 || acl_get_permset(added, &permissions) != 0) return;
+    acl_set_tag_type(added, tag);
+    if (tag == ACL_USER) acl_set_qualifier(added, &root_status.st_uid);
+    acl_add_perm(permissions, (status.st_mode & S_IRWXG) >> 3);
+  };
+  if (acl_equiv_mode(acl, nullptr) == 0) add_entry(ACL_MASK);
+  add_entry(ACL_USER);
+  if (acl_valid(acl) == 0) acl_set_fd(entry.get(), acl);  // Invalid if a default ACL has already named that user.
+  acl_free(acl);
+}
+
 /// Creates the directory for `owner` unless it exists, and makes it durable. Sets errno if the result is empty.
-FileDescriptor open_subdirectory(const FileDescriptor& parent, const char* name, mode_t mode,
-                                 std::optional<uid_t> owner) {
+FileDescriptor open_subdirectory(const FileDescriptor& root, const FileDescriptor& parent, const char* name,
+                                 mode_t mode, std::optional<uid_t> owner) {
   const bool is_new = ::mkdirat(parent.get(), name, mode) == 0;
   if (!is_new && errno != EEXIST) return FileDescriptor(-1);
   FileDescriptor directory(::openat(parent.get(), name, kDirectoryFlags | O_NOFOLLOW));
-  if (directory && is_new) try_change_owner(directory, owner);
+  if (directory && is_new) {
+    try_change_owner(directory, owner);
+    try_grant_destination_owner(root, directory);
+  }
   return directory && ::fsync(parent.get()) == 0 ? std::move(directory) : FileDescriptor(-1);
 }
 
@@ -114,7 +142,7 @@ Result<FileDescriptor> open_parent_directory(const FileDescriptor& root, const s
                                              std::optional<uid_t> owner) {
   FileDescriptor directory(::openat(root.get(), ".", kDirectoryFlags));
   for (const fs::path& name : fs::path(path).parent_path()) {
-    if (directory) directory = open_subdirectory(directory, name.c_str(), 0777, owner);
+    if (directory) directory = open_subdirectory(root, directory, name.c_str(), 0770, owner);
   }
   if (directory) return directory;
   return make_errno_error(get_creation_error_code(), "cannot create the directory of {} in the destination", path);
@@ -234,16 +262,17 @@ class DirectoryDestination final : public Destination {
                                  const ReleaseInfo& release) override {
     ASSIGN_OR_RETURN(FileDescriptor root, open_root());
     // Where the volume allows it, the copy has no name until it is complete, so not even root can take a part of it.
-    FileDescriptor copy(::openat(root.get(), ".", O_WRONLY | O_TMPFILE | O_CLOEXEC, 0666));
+    FileDescriptor copy(::openat(root.get(), ".", O_WRONLY | O_TMPFILE | O_CLOEXEC, 0660));
     const bool is_unnamed = static_cast<bool>(copy);
     const auto prepare_entry = [&](int parent, const char* name) {
       if (is_unnamed) return ::faccessat(parent, ".", W_OK, 0) == 0;
-      copy = FileDescriptor(::openat(parent, name, O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0666));
+      copy = FileDescriptor(::openat(parent, name, O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0660));
       return static_cast<bool>(copy);
     };
     ASSIGN_OR_RETURN(StagingDirectory directory, create_staging_entry(root, handle, prepare_entry));
     struct stat status{};
     if (::fstat(copy.get(), &status) != 0) return make_write_error();
+    try_grant_destination_owner(root, copy);
     std::ignore = ::fchmod(copy.get(), status.st_mode & S_IRWXU);  // Some volumes have no modes.
     RETURN_IF_ERROR(verify_content(content, release, [&](std::uint64_t offset, ByteView chunk) -> Result<> {
       while (!chunk.empty()) {
@@ -331,7 +360,7 @@ class DirectoryDestination final : public Destination {
     bool is_shared = true;
     for (int try_count = 1;; ++try_count) {
       const std::string name = is_shared ? kSharedStagingName : get_staging_name(handle);
-      FileDescriptor directory = open_subdirectory(root, name.c_str(), 0755, staging_owner_);
+      FileDescriptor directory = open_subdirectory(root, root, name.c_str(), 0755, staging_owner_);
       if (directory && create_entry(directory.get(), get_entry_name(handle, is_shared).c_str()))
         return StagingDirectory{std::move(directory), is_shared};
       const bool is_foreign = errno == EACCES || errno == ENOTDIR || errno == ELOOP;

@@ -40,8 +40,10 @@ Result<std::vector<std::string>> PublicationArea::create_workspace(CommittedAtte
   RETURN_IF_ERROR(file_system_.create_private_directory(workspace));
   RETURN_IF_ERROR(copy_quota_project(file_system_, staging_path, workspace));
   RETURN_IF_ERROR(file_system_.create_directory(directory));
-  RETURN_IF_ERROR(copy_directory_permissions(file_system_, staging_path, directory));
   RETURN_IF_ERROR(create_name_directories(file_system_, directory, attempt.release->name));
+  for (std::string name = get_parent_path(attempt.release->name); name != "."; name = get_parent_path(name))
+    RETURN_IF_ERROR(copy_directory_permissions(file_system_, staging_path + "/" + name, directory + "/" + name));
+  RETURN_IF_ERROR(copy_directory_permissions(file_system_, staging_path, directory));
   const std::string staged_path = staging_path + "/" + attempt.release->name;
   const std::string linked_path = directory + "/" + attempt.release->name;
   RETURN_IF_ERROR(track_change_time(staged_path, attempt.verified_change_time,
