@@ -1,13 +1,13 @@
 #!/usr/bin/env bash
-# Builds build/released/COMMIT/crossflow from the Git history, for each release that introduced a storage format.
+# Builds build/released/COMMIT/crossflow from the Git history, for each release that changed a storage format.
 # tests/system/test_upgrade.py opens what these executables write.
 source "$(dirname "$0")/common.sh"
 
 readonly RELEASED_COMMITS=(1402ec3 1357db8 eda05ab a541ae8)
 
 if [[ $(git rev-parse --is-shallow-repository) != false ]]; then
-  echo "The upgrade tests will be skipped: this copy lacks the Git history that holds the earlier releases." >&2
-  exit
+  echo "Cannot build the earlier releases: this copy lacks the Git history that holds them." >&2
+  exit 1
 fi
 install_packages build
 for commit in "${RELEASED_COMMITS[@]}"; do

@@ -17,7 +17,8 @@ from typing import Any
 
 REPOSITORY = Path(__file__).resolve().parents[2]
 BINARY = Path(os.environ.get("CROSSFLOW_BINARY", REPOSITORY / "build/release/crossflow"))
-PREVIOUS_BINARY = REPOSITORY / "build/released/1357db8/crossflow"  # The last release.
+PREVIOUS_BINARY = REPOSITORY / "build/released/1357db8/crossflow"  # The release that introduced format 2.
+LAST_RELEASE_BINARY = REPOSITORY / "build/released/a541ae8/crossflow"  # The oldest supported peer.
 TENANT = "imaging"
 TIMEOUT_S = 120.0
 

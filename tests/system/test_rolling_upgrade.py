@@ -10,7 +10,7 @@ from http.client import HTTPException
 
 import pytest
 from fleet_operator import Operator
-from local_fleet import PREVIOUS_BINARY, TENANT, LocalFleet, Node, link_nodes, wait_until
+from local_fleet import LAST_RELEASE_BINARY, TENANT, LocalFleet, Node, link_nodes, wait_until
 
 LINKS = "sat-0:sat-1 sat-0:sat-2 sat-1:station-0 sat-2:station-1".split() + [
     f"station-{station}:ground-{ground}" for station in range(2) for ground in range(2)
@@ -51,12 +51,12 @@ def has_negotiated_features(fleet: LocalFleet, upgraded_names: set[str]) -> bool
     ids=["feature", "release", "release-reversed"],
 )
 def test_files_flow_at_every_step(fleet: LocalFleet, is_from_release: bool, order: list[str]) -> None:
-    if is_from_release and not PREVIOUS_BINARY.exists():
+    if is_from_release and not LAST_RELEASE_BINARY.exists():
         pytest.skip("the last release is not built; run scripts/build-released.sh")
     for name in order:
         node = fleet.add_node(name, name.partition("-")[0].replace("sat", "satellite"))
         if is_from_release:
-            node.binary = PREVIOUS_BINARY
+            node.binary = LAST_RELEASE_BINARY
         else:
             node.settings["disabled_features"] = ["operations"]
     for link in LINKS:

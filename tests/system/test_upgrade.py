@@ -14,6 +14,7 @@ from local_fleet import PREVIOUS_BINARY, REPOSITORY, TENANT, create_fleet, run_c
 from minio_server import BUCKET, MINIO_PROGRAM, MinioServer
 
 RELEASED_BINARIES = sorted(REPOSITORY.glob("build/released/*/crossflow"))
+RELEASED_COMMITS = [path.parent.name for path in RELEASED_BINARIES]
 # No content, content in the index, one segment, and two segments.
 FILE_SIZES = [0, 1000, 100_000, 9_000_000]
 PLAN = "start_s,end_s,node_a,terminal_a,node_b,terminal_b,rate_mbps\n0,3600,source,0,station,0,100\n"
@@ -71,7 +72,7 @@ class UpgradeFixture:
         return sorted((record["name"], record["receipt"]["signature"]) for record in self.run_releases("list"))
 
 
-@pytest.fixture(params=RELEASED_BINARIES, ids=[path.parent.name for path in RELEASED_BINARIES])
+@pytest.fixture(params=RELEASED_BINARIES, ids=RELEASED_COMMITS)
 def released_binary(request, monkeypatch):
     monkeypatch.setattr(local_fleet, "BINARY", request.param)
 
@@ -88,7 +89,7 @@ def site(request, released_binary):
         yield UpgradeFixture(fleet, minio)
 
 
-@pytest.mark.parametrize("binary", RELEASED_BINARIES, ids=lambda path: path.parent.name)
+@pytest.mark.parametrize("binary", RELEASED_BINARIES, ids=RELEASED_COMMITS)
 def test_version_differs_from_every_release(binary):
     assert subprocess.check_output([binary, "--version"], text=True) != run_crossflow("--version").stdout
 
