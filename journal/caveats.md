@@ -33,7 +33,7 @@ no fix. Each was checked against the code, and has one of these verdicts:
 | `--again` reuses the `webhook-id` | Fixed | | `test_events_have_stable_times_and_a_repetition_has_a_new_id` |
 | The log, `usage` and `deliver` omit releases of 0.1.0 | Fixed | Ground nodes import them, and readers fail until that has ended | `test_log_usage_and_delivery_include_the_releases_of_every_version` |
 | Concurrent policy changes override each other | Fixed | Ground nodes order them by an exclusive create in the store, and the second fails | `test_store_orders_the_changes_of_ground_nodes_that_have_no_link` |
-| The same through a node without the store | Fixed | The change is refused unless the operator adds `--unordered` ([bug 322](bug-322-unordered-policy-change.md)) | `test_only_an_unordered_change_or_a_revocation_is_published_while_the_store_hangs` |
+| The same through a node without the store | Fixed | The change is refused unless the operator adds `--unordered` ([bug 322](bugs/bug-322-unordered-policy-change.md)) | `test_only_an_unordered_change_or_a_revocation_is_published_while_the_store_hangs` |
 | A revoked operator's plan stays in use | Remains | A node cannot drop the plan, because a new one must arrive over its contacts. But `keys revoke` could require a valid replacement and publish both together, which would delay the revocation of a stolen key. The plan no longer spreads, any valid plan replaces it, and `keys revoke` asks for one | `RevocationTest.RevokedOperatorLosesItsSettingsAndPlanInAnyOrderOfArrival`, `test_revocation_of_the_signer_of_the_plan_asks_for_a_new_plan` |
 | The page computes latency from a sample | Fixed | It shows the latency of every released file, as `usage` does | `test_delivered_bytes_and_latency_cover_every_file_of_a_period` |
 | `usage` relies on the satellites' clocks | Unavoidable | A file can wait through a power loss without a contact, and only that clock spans it. Counts and bytes do not depend on it | `test_log_resumes_at_a_cursor_or_a_time_and_gives_the_usage` |

@@ -25,7 +25,7 @@ In the worst window, each of the tenant's files is worth 1.5 to 3 s of its share
 
 ## Small buffers
 
-The cause below was a wrong guess too. [The ground nodes' credit](bug-514-small-buffers.md) limited these runs.
+The cause below was a wrong guess too. [The ground nodes' credit](bugs/bug-514-small-buffers.md) limited these runs.
 
 **Wrong guess:** a limit for each link models a relay's memory. The rounds offer each of a relay's four links what its whole buffer can keep in flight.
 With 8 MiB on 150 satellites they grant 1.3 GB/s, of which 0.95 arrive. The missing constraint is a capacity for each satellite; it was not built.

@@ -19,7 +19,7 @@ keep promise 4, and 20 of the 24 runs of 150 satellites. The table has the load 
 | `quarter_throttled_region` | 0.921 | 0.837, 0.867, **0.728** |
 | `quarter_separate_planes` | 0.936 | **0.707**, **0.797**, **0.760** |
 
-These runs are on 76ec06d, with further seeds that nothing was tuned on. One of the nine violates promise 4, [as that workload does in 2 of 13 runs](bug-1684-file-in-the-last-second-of-a-window.md).
+These runs are on 76ec06d, with further seeds that nothing was tuned on. One of the nine violates promise 4, [as that workload does in 2 of 13 runs](bugs/bug-1684-file-in-the-last-second-of-a-window.md).
 
 | Scenario | Seeds | Efficiency | Worst share ratio of each seed |
 | --- | --- | --- | --- |

@@ -32,7 +32,7 @@ itself instead, and the client asks before the read, after it and before the unl
 Linux cannot unlink a name on the condition that it has a given inode. The file is renamed to a private name, checked there,
 and then unlinked or renamed back. One window remains, a few system calls wide: an `open` that has resolved the
 name before the rename, and reaches the lease only after the last check. A plain check and unlink after a failed rename
-[lost files](bug-114-move-loses-unsent-bytes.md).
+[lost files](bugs/bug-114-move-loses-unsent-bytes.md).
 
 Eight producers ran for 12 s against a watch with `move` and `settle_s = 0.01`, once for each version, on a loaded machine:
 
@@ -59,7 +59,7 @@ removed after its files, so a crash in between leaves them covered.
 A list of paths misses other nodes on the host, copies of keys, hard links and bind mounts. Directories are therefore recognized
 by what they contain, among the ancestors of the opened file and of each alias that `/proc/self/mountinfo` gives. Keys and
 configurations are recognized by their contents. A file with several links is compared with the linked files of the state directory.
-A store [marks its inodes](bug-214-hard-link-to-store-file.md). A hard link to a file in another node's spool is not found.
+A store [marks its inodes](bugs/bug-214-hard-link-to-store-file.md). A hard link to a file in another node's spool is not found.
 
 ## Repeated IDs
 

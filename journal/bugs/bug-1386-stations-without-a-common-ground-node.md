@@ -1,6 +1,6 @@
 # Bug 1386: stations without a common ground node send a file again
 
-**Found.** Recorded in [partial backhauls](partial-backhaul.md).
+**Found.** Recorded in [partial backhauls](../partial-backhaul.md).
 
 **Cause.** A segment's symbols must meet in one ground node, but the mesh spreads them over all downlinks, and nothing connects the two groups of ground nodes.
 

@@ -15,3 +15,8 @@ Once a server has sent that header, every reply needs it. Always requiring it wo
 **Cost.** A proxy must pass on that header for all replies or for none. Without it, each GET, HEAD and PUT of an object takes a second request.
 
 **Test.** `S3StoreTest.StaticPageOfAGatewayIsNoRecord`.
+
+**Revision in 0.4.0.** "Once a server has sent that header, every reply needs it" was wrong: SeaweedFS 4.09 omits it from an object's GET, HEAD and DELETE, and
+released nothing. Each reply is now judged by itself, and an ETag that is the content's MD5 is a third proof, which saves the list. A false 204 to a DELETE can
+only skip a removal. `rclone serve s3` also omits `IsTruncated` from a list of parts. With three files of 0 to 20 MB, eda05ab and 0.4.0 deliver 3 of 3 to both
+real servers, and a541ae8 none on SeaweedFS and 2 to rclone.

@@ -1,6 +1,6 @@
 # Bug 1385: laser links overflow a shared bottleneck, and divide it unevenly
 
-**Found.** Recorded in [congestion control](congestion-control.md). The test of nine links held only on its seed.
+**Found.** Recorded in [congestion control](../congestion-control.md). The test of nine links held only on its seed.
 
 **Cause.** Each link takes a different part of the overflow for its channel's loss.
 

@@ -15,7 +15,7 @@ fleets, 22 violated promise 4 instead of 26, which is within the noise.
 | 0.7 | +0.015 | 0.54 to 0.69 | 0.812 to 0.790 |
 | 0.8 | +0.02 | 0.60 to 0.76 | 0.812 to 0.771 |
 
-It only moves the violation, because those debts repay other tenants' delays. [Sending before the grant](immediate-start.md) had failed for the same reason.
+It only moves the violation, because those debts repay other tenants' delays. [Sending before the grant](../immediate-start.md) had failed for the same reason.
 
 **Open.** The first cause. It is no physical limit: the ideal protocol reaches 0.93 on these fleets.
 

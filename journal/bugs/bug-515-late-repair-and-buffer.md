@@ -13,7 +13,7 @@ buffer. Waiting for its confirmation would leave a dead link its credit for 30 s
 the reply to that file, so a third of the files were sent in vain. For 10 s after a deferral, it now queries each file first, up to 32 at once for a tenant. That gives 0.90.
 A tenant whose files are all in the failed store still gets nothing, because none can be stored.
 
-**Laser links** still share a bottleneck unevenly; [congestion control](congestion-control.md) has the earlier attempts.
+**Laser links** still share a bottleneck unevenly; [congestion control](../congestion-control.md) has the earlier attempts.
 
 **Cost.** During a store outage, a file starts a query later. The other changes cost nothing measurable on 494 fleets, or on 80 seeds of `grid_duty30`.
 

@@ -1,6 +1,6 @@
 # Bug 514: goodput under 50% with small relay buffers
 
-**Found.** Recorded in [the long simulations](long-simulations.md): 600 satellites with 8 MiB had an efficiency of 0.28.
+**Found.** Recorded in [the long simulations](../long-simulations.md): 600 satellites with 8 MiB had an efficiency of 0.28.
 
 **Wrong guess:** that rounds lack a capacity for each satellite. It was built, as a second vertex in both solvers. The figures are for `degraded` 45 at scale 0.1,
 with a tenth of that buffer.
@@ -34,6 +34,6 @@ In 62 s of that scenario, the efficiency rises from 0.311 to 0.815, and the shar
 | No credit for queued symbols; and a 16th or a 200th of an idle link's credit | 0.67; 0.72 or 0.70 |
 | The last, with 0.7, 1.5 or 2.2 times the weight for sending | 0.64, 0.65, 0.56 |
 
-None reaches 0.8, and [fleet 50433](mesh-fixes-cost.md) gets 0.48 without the credit for queued symbols.
+None reaches 0.8, and [fleet 50433](../mesh-fixes-cost.md) gets 0.48 without the credit for queued symbols.
 
 **Test.** `GroundNodeDoesNotLimitManyStationsWithSmallBuffers`. `SmallRelayBuffersLeaveEachTenantItsShare` is expected to fail.

@@ -1,6 +1,6 @@
 # Bug 1384: needless elections on a lossy chain
 
-**Found.** Recorded in [splits and merges](splits-and-merges.md). The last of 16 satellites with 20% loss changes its coordinator 0 to 17 times in 40 s, over 200 seeds.
+**Found.** Recorded in [splits and merges](../splits-and-merges.md). The last of 16 satellites with 20% loss changes its coordinator 0 to 17 times in 40 s, over 200 seeds.
 The fourth tester of the mesh's fixes, a model, measured more with real processes and jitter. On a chain of 7 satellites, with 20% loss and 15 ms plus 20 or 60 ms of jitter a hop, the last one
 changes its coordinator 90 or 171 times a minute, and the coordinator's neighbor 8 or 20 times. With the failed attempt below, the most was 2 or 13.
 

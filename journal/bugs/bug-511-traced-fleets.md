@@ -10,7 +10,7 @@ not count against the others. A report of 100 ms of lost link time is no loss sa
 feedback is overdue. The proposed rule for outages, a mean gap of 16 packets, failed: behind a queue that drops packed datagrams, overflow
 rose from 6% to 29%.
 
-**Cost.** See [the comparison](mesh-fixes-cost.md).
+**Cost.** See [the comparison](../mesh-fixes-cost.md).
 
 **Test.** Two cases each of `CreditPoolTest` and `LongFadeTest`, `RepairTimeoutTest` and
 `SharedBottleneckTest.ShortOutageOfALossyLinkIsNotOverflow`.
