@@ -32,7 +32,7 @@ GROUND_LAYERS = [
     "cli/ground ground/service",
 ]
 TESTBED_LAYERS = [
-    "testbed/link_model testbed/random_trials testbed/simulated_credentials testbed/simulated_disk",
+    "testbed/link_model testbed/random_trials testbed/simulated_credentials testbed/simulated_disk testbed/slow_io",
     "testbed/baselines testbed/emulated_network testbed/scenario testbed/virtual_fleet",
     "testbed/run_record",
     "testbed/report",

@@ -8,6 +8,7 @@
 #include "fleet/authority/key_directory.hpp"
 #include "ground/s3/s3_client.hpp"
 #include "testbed/emulator/placement.hpp"
+#include "testbed/emulator/speed_limiter.hpp"
 #include "testbed/run_record/run_directory.hpp"
 
 namespace crossflow {
@@ -92,8 +93,12 @@ Result<> assign_store_locations(Deployment& deployment, const EmulationOptions& 
   if (deployment.has_s3_store && s3_count < options.store_locations.size()) {
     return make_error(ErrorCode::InvalidArgument, "--store must name only directories or only s3:// URLs");
   }
-  if (options.store_locations.empty()) deployment.store_locations = {deployment.output_directory / kStoreDirectoryName};
-  return {};
+  if (options.store_locations.empty()) {
+    const fs::path directory = deployment.output_directory / kStoreDirectoryName;
+    for (const ScenarioStore& store : deployment.scenario.stores)
+      deployment.store_locations.push_back(deployment.scenario.stores.size() == 1 ? directory : directory / store.name);
+  }
+  return SpeedLimiter::check_limits(deployment);
 }
 
 Result<> create_path(const fs::path& directory) {

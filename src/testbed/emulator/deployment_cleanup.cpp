@@ -118,14 +118,26 @@ void remove_node_states(const Deployment& deployment) {
 void remove_deployment_state(const Deployment& deployment, bool keeps_store) {
   remove_node_states(deployment);
   if (!deployment.has_local_store()) return;
+  bool is_generated = true;
+  std::error_code ignored_error;
   for (const fs::path location : deployment.store_locations) {
     if (const Result<> result = check_store_is_generated(deployment.scenario, location); !result) {
       print_preserved_path(location, result.error());
-    } else if (std::error_code ignored_error; !keeps_store) {
+      is_generated = false;
+    } else if (!keeps_store) {
       fs::remove_all(location, ignored_error);
-    } else if (location == deployment.output_directory / kStoreDirectoryName) {
-      std::ignore = mark_run_entry(deployment.output_directory, kStoreDirectoryName);
     }
+  }
+  // Unless --store is given, this directory is the store, or holds the stores.
+  const fs::path directory = deployment.output_directory / kStoreDirectoryName;
+  const fs::path first_location = deployment.store_locations.front();
+  if (!is_generated ||
+      (first_location != directory && first_location != directory / deployment.scenario.stores.front().name))
+    return;
+  if (keeps_store) {
+    std::ignore = mark_run_entry(deployment.output_directory, kStoreDirectoryName);
+  } else {
+    fs::remove(directory, ignored_error);
   }
 }
 

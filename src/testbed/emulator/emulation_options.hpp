@@ -28,6 +28,7 @@ struct EmulationOptions {
   HostOptions hosts;
   /// Directories, or s3:// URLs, under each of which the run creates a store. Empty selects the output directory.
   std::vector<std::string> store_locations;
+  std::string node_executable;  ///< Empty selects the launcher's own.
   double warm_up_s = kWarmUpSeconds;
   std::uint16_t report_port = 0;  ///< Of the live report on 127.0.0.1; 0 selects a free port.
   /// Leaves released files in the store for inspection. Off because the store then grows with the whole run

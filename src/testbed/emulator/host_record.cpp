@@ -89,6 +89,17 @@ std::string compute_scenario_fingerprint(const Scenario& scenario) {
   }
   for (const auto& [at_s, node, action, duration_s] : scenario.faults)
     add_values(at_s, node, to_string(action), duration_s);
+  const auto add_limit = [&](const SpeedLimit& limit) {
+    add_values(limit.write_rate.value_or(Rate()).to_bytes_per_second(), limit.sync_latency.count(),
+               limit.receive_rate.value_or(Rate()).to_bytes_per_second());
+  };
+  for (const auto& [name, limit] : scenario.stores) {
+    if (!limit.is_unlimited()) add_limit(limit);
+  }
+  for (const auto& [at_s, duration_s, is_store, index, limit] : scenario.slow_faults) {
+    add_values(at_s, duration_s, is_store, index);
+    add_limit(limit);
+  }
   return to_hex(hash.finish());
 }
 

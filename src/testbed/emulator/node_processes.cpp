@@ -20,7 +20,8 @@ constexpr std::size_t kMaxEqualPriorityNodesPerCore = 16;
 constexpr int kMeshNiceIncrement = 10;
 
 /// posix_spawn() cannot set a parent-death signal, and fork() would copy the page tables of hundreds of threads.
-[[gnu::noinline]] pid_t spawn_process(const char* const* arguments, const char* working_directory, int log_descriptor) {
+[[gnu::noinline]] pid_t spawn_process(const char* const* arguments, const char* const* environment,
+                                      const char* working_directory, int log_descriptor) {
   const pid_t parent_id = ::getpid();
   sigset_t no_signals;
   sigemptyset(&no_signals);
@@ -32,16 +33,21 @@ constexpr int kMeshNiceIncrement = 10;
       ::dup2(log_descriptor, STDERR_FILENO) >= 0) {
     ::closefrom(STDERR_FILENO + 1);  // libcurl opens its sockets without SOCK_CLOEXEC.
     ::sigprocmask(SIG_SETMASK, &no_signals, nullptr);
-    ::execv(arguments[0], const_cast<char* const*>(arguments));
+    ::execve(arguments[0], const_cast<char* const*>(arguments), const_cast<char* const*>(environment));
   }
   ::_exit(kExecFailureStatus);
 }
 
-Result<pid_t> spawn_node(const std::string& executable_path, const std::filesystem::path& directory) {
+Result<pid_t> spawn_node(const std::string& executable_path, const std::filesystem::path& directory,
+                         const std::vector<std::string>& environment_entries) {
+  std::vector<const char*> environment;
+  for (char** entry = environ; *entry != nullptr; ++entry) environment.push_back(*entry);
+  for (const std::string& entry : environment_entries) environment.push_back(entry.c_str());
+  environment.push_back(nullptr);
   const FileDescriptor log(::open((directory / kNodeLogName).c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0644));
   const std::string configuration_path = directory / kNodeConfigurationName;
   const char* const arguments[] = {executable_path.c_str(), "node", "--config", configuration_path.c_str(), nullptr};
-  const pid_t process_id = log ? spawn_process(arguments, directory.c_str(), log.get()) : -1;
+  const pid_t process_id = log ? spawn_process(arguments, environment.data(), directory.c_str(), log.get()) : -1;
   if (process_id < 0) return make_errno_error(ErrorCode::Io, "cannot start a node in {}", directory.string());
   return process_id;
 }
@@ -58,7 +64,9 @@ std::string read_last_line(const std::filesystem::path& path) {
 NodeProcesses::NodeProcesses(const RunContext& context, const ProgressDisplay& display)
     : context_(context),
       display_(display),
-      executable_path_(std::filesystem::read_symlink("/proc/self/exe")),
+      executable_path_(context.options.node_executable.empty()
+                           ? std::filesystem::read_symlink("/proc/self/exe")
+                           : std::filesystem::absolute(context.options.node_executable)),
       nodes_(context.scenario.nodes.size()) {
   context_.loop.set_child_exit_handler([this] { reap_processes(WNOHANG); });
 }
@@ -72,6 +80,7 @@ void NodeProcesses::start_nodes() {
 
 void NodeProcesses::schedule_faults() {
   is_starting_ = false;
+  speed_limiter_.schedule_faults();
   for (const ScenarioFault& fault : context_.scenario.faults) {
     // A node's emulated network applies its isolations.
     if (fault.action == FaultAction::Isolate || !context_.deployment.is_local(fault.node)) continue;
@@ -155,7 +164,8 @@ void NodeProcesses::start_node_if_due(NodeIndex node) {
     const Result<> result = remove_tree(get_posix_file_system(), directory / kNodeStateName);
     if (!result) return context_.loop.abort_run(result.error());
   }
-  const Result<pid_t> process_id = spawn_node(executable_path_, directory);
+  const Result<pid_t> process_id =
+      spawn_node(executable_path_, directory, speed_limiter_.list_environment_entries(node));
   if (!process_id) return context_.loop.abort_run(process_id.error());
   state.process_id = *process_id;
   state.is_killed = false;

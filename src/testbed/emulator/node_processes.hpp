@@ -2,6 +2,7 @@
 #pragma once
 
 #include "testbed/emulator/progress_display.hpp"
+#include "testbed/emulator/speed_limiter.hpp"
 
 namespace crossflow {
 
@@ -13,7 +14,7 @@ class NodeProcesses {
 
   /// Until schedule_faults(), a node that exits aborts the run.
   void start_nodes();
-  /// Schedules the kill, wipe and pause faults. From now on, a node that exits by itself is restarted.
+  /// Schedules the kill, wipe, pause and slow faults. From now on, a node that exits by itself is restarted.
   void schedule_faults();
   /// Resumes the paused nodes, and starts no further fault or process.
   void stop_faults();
@@ -46,6 +47,7 @@ class NodeProcesses {
   RunContext context_;
   const ProgressDisplay& display_;
   std::string executable_path_;
+  SpeedLimiter speed_limiter_{context_};
   std::vector<NodeState> nodes_;
   std::map<pid_t, NodeIndex> process_nodes_;
   mutable std::mutex mutex_;  // Guards the next member.

@@ -134,6 +134,7 @@ class MeshReader {
     return read_fault_rows(directory_, [&](CsvRow& row, std::string_view action) {
       const double start_s = get_number(row, "at_s");
       const double end_s = start_s + std::max(kMinFaultSeconds, get_number(row, "duration_s"));
+      if (action == "slow" && !node_indices_.contains(row.get_text("node"))) return;  // The map has no stores.
       const std::size_t node = get_node_index(row, "node");
       buckets_.visit_overlaps(start_s, end_s, [&](std::size_t index, double /*overlap_s*/) {
         frames_[index].faults.emplace(node, action);

@@ -133,13 +133,13 @@ bool is_in_class(const ScenarioTransfer& transfer, double scale, std::string_vie
 }
 
 LatencyScore score_latency(const Scenario& scenario, std::span<const Delivery> deliveries, std::size_t second_count,
-                           std::string_view file_class) {
+                           std::string_view file_class, std::optional<double> Delivery::* end_s) {
   std::vector<double> latencies;
   for (RowIndex row = 0; row < deliveries.size(); ++row) {
     const ScenarioTransfer& transfer = scenario.transfers[row];
     if (transfer.duplicate_of || !scenario.is_submitted(row) || transfer.start_s >= second_count + 1) continue;
     if (!is_in_class(transfer, scenario.scale, file_class)) continue;
-    latencies.push_back(deliveries[row].released_s.value_or(kInfinity) - std::max(0.0, transfer.start_s));
+    latencies.push_back((deliveries[row].*end_s).value_or(kInfinity) - std::max(0.0, transfer.start_s));
   }
   std::ranges::sort(latencies);
   const auto get_percentile = [&](std::size_t percent) {
@@ -147,6 +147,25 @@ LatencyScore score_latency(const Scenario& scenario, std::span<const Delivery> d
     return std::isfinite(latency) ? std::optional(latency) : std::nullopt;
   };
   return {file_class, latencies.size(), get_percentile(50), get_percentile(99)};
+}
+
+void score_deliveries(const Scenario& scenario, std::span<const Delivery> deliveries, RunScores& scores) {
+  constexpr std::string_view kClasses[] = {"small", "medium", "large", "urgent"};
+  const std::size_t second_count = scores.seconds.size();
+  for (std::size_t index = 0; index < std::size(kClasses); ++index) {
+    scores.latencies[index] = score_latency(scenario, deliveries, second_count, kClasses[index], &Delivery::released_s);
+    scores.receipt_latencies[index] =
+        score_latency(scenario, deliveries, second_count, kClasses[index], &Delivery::acknowledged_s);
+  }
+  double last_receipt_s = -kInfinity;
+  for (RowIndex row = 0; row < deliveries.size(); ++row) {
+    const ScenarioTransfer& transfer = scenario.transfers[row];
+    if (transfer.duplicate_of || !scenario.is_submitted(row)) continue;
+    last_receipt_s = std::max(last_receipt_s, deliveries[row].acknowledged_s.value_or(kInfinity));
+    if (second_count > 0 && deliveries[row].released_s.value_or(kInfinity) < second_count)
+      scores.released_rate += Rate::from_bytes_per_second(static_cast<double>(transfer.size_bytes) / second_count);
+  }
+  if (std::isfinite(last_receipt_s)) scores.last_receipt_s = last_receipt_s;
 }
 
 }  // namespace
@@ -178,10 +197,7 @@ RunScores compute_scores(const Scenario& scenario, std::span<const Delivery> del
   }
   if (scores.bound.to_bytes_per_second() * second_count >= 1) scores.efficiency = scores.goodput / scores.bound;
   static_cast<WindowScores&>(scores) = score_windows(scores.seconds);
-  scores.latencies = {score_latency(scenario, deliveries, second_count, "small"),
-                      score_latency(scenario, deliveries, second_count, "medium"),
-                      score_latency(scenario, deliveries, second_count, "large"),
-                      score_latency(scenario, deliveries, second_count, "urgent")};
+  score_deliveries(scenario, deliveries, scores);
   return scores;
 }
 

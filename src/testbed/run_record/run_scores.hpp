@@ -22,7 +22,7 @@ std::string_view get_size_class(double size_bytes, double scale);
 struct LatencyScore {
   std::string_view file_class;  ///< A size class, or "urgent".
   std::size_t file_count = 0;
-  std::optional<double> p50_s;  ///< nullopt without a file, or if the file at this percentile was not released.
+  std::optional<double> p50_s;  ///< nullopt without a file, or if the file at this percentile has not finished.
   std::optional<double> p99_s;
 };
 
@@ -32,8 +32,11 @@ struct RunScores : WindowScores {
   std::vector<std::vector<TenantSecond>> seconds;  ///< Indexed by second of the measured window, then by tenant.
   Rate goodput;
   Rate bound;
+  Rate released_rate;  ///< Of the files that were released within the measured window.
   std::optional<double> efficiency;
-  std::array<LatencyScore, 4> latencies;  ///< Small, medium and large files, and urgent files of any size.
+  std::array<LatencyScore, 4> latencies;          ///< Small, medium and large files, and urgent files of any size.
+  std::array<LatencyScore, 4> receipt_latencies;  ///< The same, but until the source has the receipt.
+  std::optional<double> last_receipt_s;           ///< nullopt unless every file has its receipt.
 };
 
 /// Scores the first `second_count` seconds. In a second in which the scenario's files have a demand, `user_progress`

@@ -71,6 +71,7 @@ void add_description(const RunRecord& record, Json& summary) {
 void add_scores(const RunScores& scores, Json& summary) {
   const std::optional<ShareWindow>& window = scores.worst_window;
   summary["goodput_mbps"] = scores.goodput.to_megabits_per_second();
+  summary["released_mbps"] = scores.released_rate.to_megabits_per_second();
   summary["bound_mbps"] = scores.bound.to_megabits_per_second();
   summary["efficiency"] = encode_optional(scores.efficiency);
   summary["window_count"] = scores.window_count;
@@ -83,6 +84,11 @@ void add_scores(const RunScores& scores, Json& summary) {
     summary[prefix + "_p50_s"] = encode_optional(latency.p50_s);
     summary[prefix + "_p99_s"] = encode_optional(latency.p99_s);
   }
+  for (const LatencyScore& latency : scores.receipt_latencies) {
+    summary[fmt::format("{}_receipt_p50_s", latency.file_class)] = encode_optional(latency.p50_s);
+    summary[fmt::format("{}_receipt_p99_s", latency.file_class)] = encode_optional(latency.p99_s);
+  }
+  summary["last_receipt_s"] = encode_optional(scores.last_receipt_s);
 }
 
 void add_figures(const RunRecord& record, Json& summary) {

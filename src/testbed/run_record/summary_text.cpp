@@ -27,8 +27,11 @@ std::string format_setup(const RunRecord& record) {
   };
   const std::size_t change_count = std::ranges::count_if(scenario.links, is_in_run, &ScenarioLink::start_s) +
                                    std::ranges::count_if(scenario.links, is_in_run, &ScenarioLink::end_s);
-  const std::size_t fault_count = std::ranges::count_if(
-      scenario.faults, [&](const ScenarioFault& fault) { return fault.at_s < description.end_s; });
+  const std::size_t fault_count =
+      std::ranges::count_if(scenario.faults,
+                            [&](const ScenarioFault& fault) { return fault.at_s < description.end_s; }) +
+      std::ranges::count_if(scenario.slow_faults,
+                            [&](const SlowFault& fault) { return fault.at_s < description.end_s; });
   std::string text =
       fmt::format("Scenario \"{}\" at scale {}, {:.1f} s\n", scenario.name, scenario.scale, description.end_s);
   text += format_line("Fleet", fmt::format("{}, {} and {}, in {} process{}",
@@ -46,11 +49,11 @@ std::string format_setup(const RunRecord& record) {
   return text;
 }
 
-std::string format_latency(const LatencyScore& latency) {
+std::string format_latency(const LatencyScore& latency, std::string_view event) {
   const std::string files = format_count(latency.file_count, std::string(latency.file_class) + " file");
-  if (!latency.p50_s) return files + ": at least half were not yet delivered";
-  if (!latency.p99_s) return fmt::format("{}: half delivered within {:.2f} s, some not yet", files, *latency.p50_s);
-  return fmt::format("{}: half delivered within {:.2f} s, 99% within {:.2f} s", files, *latency.p50_s, *latency.p99_s);
+  if (!latency.p50_s) return fmt::format("{}: at least half were not yet {}", files, event);
+  if (!latency.p99_s) return fmt::format("{}: half {} within {:.2f} s, some not yet", files, event, *latency.p50_s);
+  return fmt::format("{}: half {} within {:.2f} s, 99% within {:.2f} s", files, event, *latency.p50_s, *latency.p99_s);
 }
 
 std::string format_resources(const RunRecord& record) {
@@ -105,6 +108,7 @@ std::string format_run_results(const RunRecord& record) {
     text +=
         format_line("Goodput", fmt::format("{} of the {} that links and backlog allowed (efficiency {:.3f})",
                                            format_rate(scores.goodput), format_rate(scores.bound), *scores.efficiency));
+    text += format_line("", fmt::format("{} in released files", format_rate(scores.released_rate)));
   }
   const std::optional<ShareWindow>& window = scores.worst_window;
   text += format_line(
@@ -120,8 +124,13 @@ std::string format_run_results(const RunRecord& record) {
   }
   std::string_view label = "Latency";
   for (const LatencyScore& latency : scores.latencies) {
-    if (latency.file_count > 0) text += format_line(std::exchange(label, ""), format_latency(latency));
+    if (latency.file_count > 0) text += format_line(std::exchange(label, ""), format_latency(latency, "delivered"));
   }
+  label = "Receipts";
+  if (const LatencyScore& small = scores.receipt_latencies.front(); small.file_count > 0)
+    text += format_line(std::exchange(label, ""), format_latency(small, "acknowledged"));
+  if (scores.last_receipt_s)
+    text += format_line(label, fmt::format("the last one at {:.1f} s", *scores.last_receipt_s));
   const FleetFigures figures = compute_fleet_figures(record.observations.reports);
   if (figures.non_innovative_fraction && figures.mean_hop_count) {
     text += format_line("Packets", fmt::format("{:.1f} hops on average; {:.2f}% were redundant on arrival",

@@ -7,11 +7,26 @@
 namespace crossflow {
 namespace {
 
-constexpr std::string_view kActionNames[] = {"kill",       "pause",     "isolate",   "wipe",
-                                             "power_loss", "disk_full", "clock_skew"};
+constexpr std::string_view kActionNames[] = {"kill",       "pause",     "isolate",    "wipe",
+                                             "power_loss", "disk_full", "clock_skew", "slow"};
 constexpr std::string_view kFileIdPrefix = "row-";
 
 std::string format_file_id(RowIndex row) { return std::string(kFileIdPrefix) + std::to_string(row); }
+
+SpeedLimit add_slow_faults(const Scenario& scenario, bool is_store, std::size_t index, double time_s,
+                           SpeedLimit limit) {
+  const auto lower_rate = [](std::optional<Rate>& rate, std::optional<Rate> other) {
+    if (other) rate = std::min(rate.value_or(*other), *other);
+  };
+  for (const SlowFault& fault : scenario.slow_faults) {
+    if (fault.is_store != is_store || fault.index != index) continue;
+    if (time_s < fault.at_s || time_s >= fault.at_s + fault.duration_s) continue;
+    lower_rate(limit.write_rate, fault.limit.write_rate);
+    lower_rate(limit.receive_rate, fault.limit.receive_rate);
+    limit.sync_latency += fault.limit.sync_latency;
+  }
+  return limit;
+}
 
 }  // namespace
 
@@ -27,6 +42,20 @@ std::vector<NodeIndex> Scenario::list_nodes(Role role) const {
     if (nodes[node].role == role) indices.push_back(node);
   }
   return indices;
+}
+
+SpeedLimit Scenario::get_node_limit(NodeIndex node, double time_s) const {
+  return add_slow_faults(*this, /*is_store=*/false, node, time_s, {});
+}
+
+SpeedLimit Scenario::get_store_limit(std::size_t store_index, double time_s) const {
+  return add_slow_faults(*this, /*is_store=*/true, store_index, time_s, stores[store_index].limit);
+}
+
+std::set<double> Scenario::list_limit_transitions() const {
+  std::set<double> times_s;
+  for (const SlowFault& fault : slow_faults) times_s.insert({fault.at_s, fault.at_s + fault.duration_s});
+  return times_s;
 }
 
 FileKey Scenario::get_file_key(RowIndex row) const {

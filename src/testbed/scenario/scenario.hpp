@@ -4,6 +4,7 @@
 
 #include <filesystem>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -60,7 +61,8 @@ struct ScenarioTransfer {
   std::optional<RowIndex> duplicate_of;  ///< An earlier row that is no duplicate, with the same node, tenant and size.
 };
 
-enum class FaultAction : std::uint8_t { Kill, Pause, Isolate, Wipe, PowerLoss, DiskFull, ClockSkew };
+/// `Slow` is never the action of a ScenarioFault; its rows become SlowFaults.
+enum class FaultAction : std::uint8_t { Kill, Pause, Isolate, Wipe, PowerLoss, DiskFull, ClockSkew, Slow };
 
 std::string_view to_string(FaultAction action);
 Result<FaultAction> parse_fault_action(std::string_view text);
@@ -76,6 +78,30 @@ struct ScenarioFault {
   double duration_s = 0;
 
   [[nodiscard]] double get_end_s() const { return at_s + duration_s; }
+};
+
+/// A limit on the speed of one node or one store. An absent rate is unlimited.
+struct SpeedLimit {
+  std::optional<Rate> write_rate;    ///< Of a node's writes, or of all ground nodes' writes to a store together.
+  Duration sync_latency{};           ///< Added to each sync.
+  std::optional<Rate> receive_rate;  ///< At which a node reads its socket.
+
+  [[nodiscard]] bool is_unlimited() const { return !write_rate && sync_latency == 0s && !receive_rate; }
+};
+
+/// One row of stores.csv.
+struct ScenarioStore {
+  std::string name;
+  SpeedLimit limit;
+};
+
+/// A row of faults.csv with the action `slow`.
+struct SlowFault {
+  double at_s = 0;
+  double duration_s = 0;
+  bool is_store = false;
+  std::size_t index = 0;  ///< In Scenario::stores or Scenario::nodes.
+  SpeedLimit limit;
 };
 
 struct Scenario {
@@ -99,6 +125,8 @@ struct Scenario {
   FleetPolicy policy;
   std::vector<ScenarioTransfer> transfers;  ///< A row that starts after `duration_s` is never submitted.
   std::vector<ScenarioFault> faults;
+  std::vector<ScenarioStore> stores{{"store-0"}};
+  std::vector<SlowFault> slow_faults;
   std::optional<std::filesystem::path> positions_path;
 
   [[nodiscard]] double get_end_s() const { return duration_s + drain_s; }
@@ -106,6 +134,12 @@ struct Scenario {
     return {node + 1, nodes[node].role, nodes[node].name};
   }
   [[nodiscard]] std::vector<NodeIndex> list_nodes(Role role) const;
+
+  /// Of overlapping limits, the lowest rate applies, and the latencies add up.
+  [[nodiscard]] SpeedLimit get_node_limit(NodeIndex node, double time_s) const;
+  [[nodiscard]] SpeedLimit get_store_limit(std::size_t store_index, double time_s) const;
+  /// Returns the times at which a slow fault starts or ends.
+  [[nodiscard]] std::set<double> list_limit_transitions() const;
 
   [[nodiscard]] bool is_submitted(RowIndex row) const { return transfers[row].start_s <= duration_s; }
   /// Returns the row that defines the file of `row`.

@@ -65,8 +65,11 @@ class ScenarioReader {
     RETURN_IF_ERROR(read_rows("transfers.csv",
                               {{"start_s", "node", "tenant", "size_bytes"}, {"priority", "duplicate_of"}},
                               &ScenarioReader::read_transfer));
+    if (has_file("stores.csv")) RETURN_IF_ERROR(read_stores());
     if (has_file("faults.csv")) {
-      RETURN_IF_ERROR(read_rows("faults.csv", {{"at_s", "node", "action", "duration_s"}}, &ScenarioReader::read_fault));
+      RETURN_IF_ERROR(read_rows(
+          "faults.csv", {{"at_s", "node", "action", "duration_s"}, {"rate_mbps", "sync_ms", "receive_rate_mbps"}},
+          &ScenarioReader::read_fault));
     }
     if (has_file("positions.csv")) scenario_.positions_path = directory_ / "positions.csv";
     set_default_storage_speeds(scenario_);
@@ -267,11 +270,48 @@ class ScenarioReader {
     scenario_.transfers.push_back(std::move(transfer));
   }
 
+  Result<> read_stores() {
+    const std::vector<ScenarioStore> default_stores = std::exchange(scenario_.stores, {});
+    RETURN_IF_ERROR(read_rows("stores.csv", {{"store"}, {"rate_mbps", "sync_ms"}}, &ScenarioReader::read_store));
+    if (scenario_.stores.empty()) scenario_.stores = default_stores;
+    return {};
+  }
+
+  [[nodiscard]] std::optional<std::size_t> find_store(std::string_view name) const {
+    const auto store = std::ranges::find(scenario_.stores, name, &ScenarioStore::name);
+    return store == scenario_.stores.end() ? std::nullopt : std::optional(store - scenario_.stores.begin());
+  }
+
+  void read_store(CsvRow& row) {
+    const std::string name(row.get_text("store"));
+    check_cell(row, "store", check_subject_name(name));
+    if (node_indices_.contains(name) || find_store(name))
+      row.reject_cell("store", fmt::format(R"("{:.80}" is already the name of a node or a store)", name));
+    if (scenario_.stores.size() == kMaxScenarioStores)
+      row.reject_cell("store", fmt::format("the limit is {} stores", kMaxScenarioStores));
+    scenario_.stores.push_back({name, {get_rate(row, "rate_mbps"), get_milliseconds(row, "sync_ms")}});
+  }
+
+  void read_slow_fault(CsvRow& row, double at_s, double duration_s, const SpeedLimit& limit) {
+    const std::string_view name = row.get_text("node");
+    const std::optional<std::size_t> store_index = node_indices_.contains(name) ? std::nullopt : find_store(name);
+    if (store_index && limit.receive_rate) row.reject_cell("receive_rate_mbps", "applies only to a node");
+    scenario_.slow_faults.push_back(
+        {at_s, duration_s, store_index.has_value(), store_index ? *store_index : get_node(row, "node"), limit});
+  }
+
   void read_fault(CsvRow& row) {
-    const ScenarioFault fault{.at_s = row.get_number("at_s", 0, kMaxTimeSeconds).value_or(0),
-                              .node = get_node(row, "node"),
-                              .action = row.get_parsed("action", parse_fault_action).value_or(FaultAction::Kill),
-                              .duration_s = row.get_number("duration_s", 0, kMaxTimeSeconds).value_or(0)};
+    const double at_s = row.get_number("at_s", 0, kMaxTimeSeconds).value_or(0);
+    const double duration_s = row.get_number("duration_s", 0, kMaxTimeSeconds).value_or(0);
+    const FaultAction action = row.get_parsed("action", parse_fault_action).value_or(FaultAction::Kill);
+    const SpeedLimit limit{get_rate(row, "rate_mbps"), get_milliseconds(row, "sync_ms"),
+                           get_rate(row, "receive_rate_mbps")};
+    if (limit.is_unlimited() == (action == FaultAction::Slow))
+      row.reject_cell("action", "slow needs rate_mbps, sync_ms or receive_rate_mbps, and no other action takes them");
+    if (action == FaultAction::Slow) return read_slow_fault(row, at_s, duration_s, limit);
+    if (!node_indices_.contains(row.get_text("node")) && find_store(row.get_text("node")))
+      row.reject_cell("action", "only slow applies to a store");
+    const ScenarioFault fault{at_s, get_node(row, "node"), action, duration_s};
     if (fault.action == FaultAction::Wipe && scenario_.nodes[fault.node].role == Role::Satellite) {
       row.reject_cell("action", "wipe applies only to stations and ground nodes");
     }

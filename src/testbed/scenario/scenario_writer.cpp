@@ -86,6 +86,13 @@ std::string format_transfers(const Scenario& scenario) {
   return table.get_text();
 }
 
+std::string format_stores(const Scenario& scenario) {
+  CsvWriter table{"store", "rate_mbps", "sync_ms"};
+  for (const auto& [name, limit] : scenario.stores)
+    table.add_row(name, to_mbps(limit.write_rate), to_milliseconds(limit.sync_latency));
+  return table.get_text();
+}
+
 std::string format_faults(const Scenario& scenario) {
   return format_fault_table(scenario, std::numeric_limits<double>::infinity()).get_text();
 }
@@ -93,9 +100,15 @@ std::string format_faults(const Scenario& scenario) {
 }  // namespace
 
 CsvWriter format_fault_table(const Scenario& scenario, double end_s) {
-  CsvWriter table{"at_s", "node", "action", "duration_s"};
+  CsvWriter table{"at_s", "node", "action", "duration_s", "rate_mbps", "sync_ms", "receive_rate_mbps"};
   for (const auto& [at_s, node, action, duration_s] : scenario.faults) {
-    if (at_s < end_s) table.add_row(at_s, scenario.nodes[node].name, to_string(action), duration_s);
+    if (at_s < end_s) table.add_row(at_s, scenario.nodes[node].name, to_string(action), duration_s, "", "", "");
+  }
+  for (const auto& [at_s, duration_s, is_store, index, limit] : scenario.slow_faults) {
+    if (at_s >= end_s) continue;
+    table.add_row(at_s, is_store ? scenario.stores[index].name : scenario.nodes[index].name,
+                  to_string(FaultAction::Slow), duration_s, to_mbps(limit.write_rate),
+                  to_milliseconds(limit.sync_latency), to_mbps(limit.receive_rate));
   }
   return table;
 }
@@ -104,7 +117,8 @@ Result<> write_scenario(const Scenario& scenario, const std::filesystem::path& d
   CROSSFLOW_CHECK(scenario.scale == 1);
   constexpr std::pair<std::string_view, std::string (*)(const Scenario&)> kFiles[] = {
       {"scenario.toml", format_settings}, {"nodes.csv", format_nodes},         {"links.csv", format_links},
-      {"tenants.csv", format_tenants},    {"transfers.csv", format_transfers}, {"faults.csv", format_faults}};
+      {"tenants.csv", format_tenants},    {"transfers.csv", format_transfers}, {"faults.csv", format_faults},
+      {"stores.csv", format_stores}};
   for (const auto& [name, format_file] : kFiles)
     RETURN_IF_ERROR(write_text_file(directory / name, format_file(scenario)));
   return {};

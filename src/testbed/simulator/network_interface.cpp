@@ -53,7 +53,8 @@ std::span<const NetworkInterface::ReceivedDatagram> NetworkInterface::receive_da
       const PortIndex port = burst->destination.port;
       const PacketBurst::Packet& packet = burst->packets[burst->delivered_count++];
       is_reordered |= std::exchange(last_received_[port], packet.arrival) > packet.arrival;
-      received_.push_back({port, packet.arrival, {burst->buffer.data() + packet.offset, packet.size}});
+      received_.push_back(
+          {port, packet.arrival, {burst->buffer.data() + packet.offset, packet.size}, packet.wire_bytes});
       const bool is_finished = burst->delivered_count == burst->packets.size();
       next_arrival = is_finished ? TimePoint::max() : burst->packets[burst->delivered_count].arrival;
     }
@@ -61,8 +62,10 @@ std::span<const NetworkInterface::ReceivedDatagram> NetworkInterface::receive_da
     next_arrival_ = std::min(next_arrival_, next_arrival);
   }
   std::erase_if(incoming_, [](const IncomingBurst& entry) { return !entry.burst; });
-  if (is_isolated_) return {};
+  if (is_isolated_) received_.clear();
   if (is_reordered) std::ranges::stable_sort(received_, {}, &ReceivedDatagram::arrival);
+  receive_buffer_.pass_datagrams(received_, now);
+  next_arrival_ = std::min(next_arrival_, receive_buffer_.get_next_read_time());
   return received_;
 }
 
@@ -103,7 +106,8 @@ MutableByteView NetworkInterface::append_datagram(PortIndex port, std::size_t si
 
 void NetworkInterface::send_pending_datagram() {
   if (!pending_datagram_) return;
-  const auto [port_index, wire_bytes] = *std::exchange(pending_datagram_, std::nullopt);
+  const PortIndex port_index = pending_datagram_->first;
+  const std::size_t wire_bytes = std::exchange(pending_datagram_, std::nullopt)->second;
   Port& port = ports_[port_index];
   ++counters_.sent_datagrams;
   counters_.sent_bytes += wire_bytes;
@@ -125,9 +129,13 @@ void NetworkInterface::send_pending_datagram() {
   const auto offset = static_cast<std::uint32_t>(burst.used_bytes);
   burst.used_bytes += size;
   if (burst.used_bytes > burst.buffer.size()) burst.buffer.resize(burst.used_bytes * 3 / 2);
-  burst.packets.push_back({delivery.arrival, offset, static_cast<std::uint16_t>(size), delivery.is_corrupt});
+  const auto add_packet = [&](TimePoint arrival, bool is_corrupt) {
+    burst.packets.push_back(
+        {arrival, offset, static_cast<std::uint16_t>(size), static_cast<std::uint16_t>(wire_bytes), is_corrupt});
+  };
+  add_packet(delivery.arrival, delivery.is_corrupt);
   if (delivery.duplicate_arrival) {
-    burst.packets.push_back({*delivery.duplicate_arrival, offset, static_cast<std::uint16_t>(size), false});
+    add_packet(*delivery.duplicate_arrival, false);
     ++impairments_.duplicated_packets;
   }
   impairments_.corrupted_packets += delivery.is_corrupt;

@@ -7,6 +7,7 @@
 #include "api/common/driver_statistics.hpp"
 #include "base/wire/datagram_sink.hpp"
 #include "testbed/link_model/link_model.hpp"
+#include "testbed/simulator/receive_buffer.hpp"
 
 namespace crossflow {
 
@@ -33,7 +34,8 @@ struct PacketBurst {
     TimePoint arrival;
     std::uint32_t offset;
     std::uint16_t size;
-    bool is_corrupt;
+    std::uint16_t wire_bytes : 15;
+    bool is_corrupt : 1;
   };
 
   SimulatedAddress destination;
@@ -55,17 +57,14 @@ struct ImpairmentCounters {
 
 class NetworkInterface final : private DatagramSink {
  public:
-  struct ReceivedDatagram {
-    PortIndex port;
-    TimePoint arrival;
-    ByteView bytes;
-  };
+  using ReceivedDatagram = SimulatedDatagram;
 
   /// Without `has_payload`, a data packet occupies its link for its full size, but only its framing arrives.
   NetworkInterface(std::vector<SimulatedPort> ports, std::uint64_t seed, bool has_payload = true);
 
   /// While isolated, the interface drops everything that is sent or arrives.
   void set_isolated(bool is_isolated) { is_isolated_ = is_isolated; }
+  void set_receive_rate(std::optional<Rate> rate) { receive_buffer_.set_rate(rate); }
 
   /// Returns the datagrams that have arrived by `now`, those of each port in the order of arrival. They are valid until
   /// `pool` is used for sending.
@@ -128,6 +127,7 @@ class NetworkInterface final : private DatagramSink {
   std::vector<IncomingBurst> incoming_;
   TimePoint next_arrival_ = TimePoint::max();
   std::vector<ReceivedDatagram> received_;
+  ReceiveBuffer receive_buffer_;
   std::vector<TimePoint> last_received_;  // By port.
 };
 

@@ -1,5 +1,7 @@
 #include "testbed/simulator/simulated_host.hpp"
 
+#include <charconv>
+
 #include "node/ground/ground_node.hpp"
 #include "node/ground/station_node.hpp"
 #include "node/satellite/satellite_node.hpp"
@@ -8,7 +10,6 @@
 #include "testbed/simulator/charged_content.hpp"
 #include "testbed/simulator/omitted_content.hpp"
 #include "testbed/simulator/omitted_payload.hpp"
-#include "testbed/simulator/virtual_executor.hpp"
 
 namespace crossflow {
 namespace {
@@ -77,7 +78,7 @@ void SimulatedHost::run_process(std::span<const NetworkInterface::ReceivedDatagr
   while (process_->executor->advance_job(process_time)) {
     if (process_->has_crashed()) return kill_process();
   }
-  for (const auto& [port, arrival, bytes] : datagrams)
+  for (const auto& [port, arrival, bytes, wire_bytes] : datagrams)
     node.handle_datagram(port, bytes, arrival + offset, process_time);
   client_.send_requests(process_time, get_wall_clock(*process_).to_wall_time(process_time));
   node.poll(process_time, interface_.start_sending(now_, pool));
@@ -102,7 +103,9 @@ Result<> SimulatedHost::start_process(TimePoint now) {
   process.file_system = mount_disk(disk_);
   const Scenario& scenario = environment_.scenario;
   process.executor = std::make_unique<VirtualExecutor>(
-      random_(), process_time, settings_.identity.role == Role::Ground ? scenario.store_speed : scenario.spool_speed);
+      random_(), process_time, settings_.identity.role == Role::Ground ? scenario.store_speed : scenario.spool_speed,
+      process.clock_offset);
+  process.executor->set_limit(speed_limit_, process_time);
   process.executor->set_max_delay(settings_.max_job_delay + conditions_.extra_job_delay);
   const NodeEnvironment environment{
       *process.credentials,    *process.executor, *process.file_system, kSimulatedStateDirectory,          random_(),
@@ -134,9 +137,9 @@ Result<> SimulatedHost::start_process(TimePoint now) {
 
 std::unique_ptr<SimulatedFileSystem> SimulatedHost::mount_disk(SimulatedDisk& disk) {
   std::unique_ptr<SimulatedFileSystem> file_system = disk.mount_file_system();
-  file_system->set_operation_hook([this, &disk](std::string_view operation, const std::string& /*path*/) {
+  file_system->set_operation_hook([this, &disk](std::string_view operation, const std::string& path) {
     has_disk_changed_ |= operation != "read" && operation != "open" && operation != "stat";
-    if (process_ && operation.starts_with("sync")) process_->executor->charge_sync();
+    if (process_ && operation.starts_with("sync")) process_->executor->charge_sync(find_store_speed(path));
     if (armed_crash_ && armed_crash_->remaining_operations-- == 0) {
       process_->kill_file_systems();
       if (armed_crash_->loses_power) disk.lose_power();
@@ -147,6 +150,13 @@ std::unique_ptr<SimulatedFileSystem> SimulatedHost::mount_disk(SimulatedDisk& di
     return Result<>();
   });
   return file_system;
+}
+
+SharedStoreSpeed* SimulatedHost::find_store_speed(std::string_view path) const {
+  if (!path.starts_with(kSimulatedStorePrefix)) return nullptr;
+  std::size_t index = SIZE_MAX;
+  std::from_chars(path.data() + kSimulatedStorePrefix.size(), path.data() + path.size(), index);
+  return index < environment_.store_speeds.size() ? &environment_.store_speeds[index] : nullptr;
 }
 
 void SimulatedHost::set_conditions(const HostConditions& conditions, TimePoint now) {
@@ -160,6 +170,13 @@ void SimulatedHost::set_conditions(const HostConditions& conditions, TimePoint n
   if (!process_) return;
   process_->executor->set_max_delay(settings_.max_job_delay + conditions.extra_job_delay);
   if (has_clock_changed) process_->node->set_wall_clock(get_wall_clock(*process_), now + process_->clock_offset);
+}
+
+void SimulatedHost::set_speed_limit(const SpeedLimit& limit, TimePoint now) {
+  speed_limit_ = limit;
+  wake_time_ = now;
+  interface_.set_receive_rate(limit.receive_rate);
+  if (process_) process_->executor->set_limit(limit, now + process_->clock_offset);
 }
 
 void SimulatedHost::kill_process() {

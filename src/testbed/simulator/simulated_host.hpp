@@ -13,6 +13,7 @@
 #include "testbed/simulator/network_interface.hpp"
 #include "testbed/simulator/omitted_payload.hpp"
 #include "testbed/simulator/simulated_client.hpp"
+#include "testbed/simulator/virtual_executor.hpp"
 #include "transfer/ground/receiver.hpp"
 
 namespace crossflow {
@@ -21,8 +22,11 @@ class GroundNode;
 class Node;
 
 inline constexpr char kSimulatedStateDirectory[] = "state";
+inline constexpr std::string_view kSimulatedStorePrefix = "store-";
 
-inline std::string get_simulated_store_directory(std::size_t index) { return "store-" + std::to_string(index); }
+inline std::string get_simulated_store_directory(std::size_t index) {
+  return std::string(kSimulatedStorePrefix) + std::to_string(index);
+}
 
 struct HostSettings {
   NodeIdentity identity;
@@ -59,6 +63,7 @@ struct HostEnvironment {
   std::shared_ptr<const OmittedPayload> omitted_payload = std::make_shared<OmittedPayload>();
   std::size_t store_count = 1;
   std::shared_ptr<RoundCache> round_cache = std::make_shared<RoundCache>();
+  std::span<SharedStoreSpeed> store_speeds;  ///< Of the first stores; further ones are unlimited.
 };
 
 /// Different hosts may step on different threads, except that ground nodes share the store's disk. All times are
@@ -74,6 +79,8 @@ class SimulatedHost final : private ReceiverObserver {
   [[nodiscard]] TimePoint get_wake_time() const { return std::min(wake_time_, interface_.get_next_arrival()); }
 
   void set_conditions(const HostConditions& conditions, TimePoint now);
+  /// Also makes the next step recompute when the writes to each store end.
+  void set_speed_limit(const SpeedLimit& limit, TimePoint now);
   /// As SIGKILL. The next step starts a new process, unless HostConditions::is_stopped.
   void kill_process();
   void replace_disk(SimulatedDisk disk);
@@ -108,6 +115,8 @@ class SimulatedHost final : private ReceiverObserver {
 
   Result<> start_process(TimePoint now);
   std::unique_ptr<SimulatedFileSystem> mount_disk(SimulatedDisk& disk);
+  /// Returns null unless `path` is in a store's directory.
+  [[nodiscard]] SharedStoreSpeed* find_store_speed(std::string_view path) const;
   void run_process(std::span<const NetworkInterface::ReceivedDatagram> datagrams, BurstPool& pool);
   [[nodiscard]] WallClock get_wall_clock(const Process& process) const;
   void on_decoded(const DecodedRange& range) override;
@@ -128,6 +137,7 @@ class SimulatedHost final : private ReceiverObserver {
   ControlProfile control_profile_;
 
   HostConditions conditions_;
+  SpeedLimit speed_limit_;
   MemoryFaults memory_faults_;
   std::optional<ArmedCrash> armed_crash_;
   std::uint64_t crash_counts_[2] = {};

@@ -48,6 +48,7 @@ SimulationSetup make_simulation_setup(const Scenario& scenario, const ProtocolOp
     if (scenario.is_submitted(row)) setup.hosts[scenario.transfers[row].node].submissions.push_back({row});
   }
   std::ranges::transform(scenario.faults, std::back_inserter(setup.faults), make_fault);
+  setup.store_count = scenario.stores.size();
   return setup;
 }
 
@@ -59,12 +60,19 @@ Simulation::Simulation(const Scenario& scenario, SimulationSetup setup)
       now_(to_virtual_time(-kWarmUpSeconds) - poll_interval_),
       recorder_(scenario),
       store_disk_(scenario.seed),
-      environment_{
-          .scenario = scenario, .store_disk = store_disk_, .recorder = recorder_, .store_count = setup.store_count},
+      store_speeds_(scenario.stores.size()),
+      limit_transitions_s_(scenario.list_limit_transitions()),
+      environment_{.scenario = scenario,
+                   .store_disk = store_disk_,
+                   .recorder = recorder_,
+                   .store_count = setup.store_count,
+                   .store_speeds = store_speeds_},
       constellation_(std::move(setup.hosts), environment_, setup.thread_count),
       store_(environment_, description_.has_payload),
       sources_(environment_, constellation_, store_, description_.has_payload),
-      injector_(std::move(setup.faults), constellation_, sources_, scenario.seed) {}
+      injector_(std::move(setup.faults), constellation_, sources_, scenario.seed) {
+  apply_speed_limits(-kWarmUpSeconds);
+}
 
 void Simulation::run_until(double time_s) {
   while (now_ < to_virtual_time(time_s) && !is_finished()) run_step();
@@ -91,10 +99,19 @@ void Simulation::run_step() {
   if (now_ >= sample_time_) record_samples();
   now_ += poll_interval_;
   injector_.apply_faults(now_);
+  while (!limit_transitions_s_.empty() && *limit_transitions_s_.begin() <= get_time_s())
+    apply_speed_limits(limit_transitions_s_.extract(limit_transitions_s_.begin()).value());
   store_.audit_store(now_);
   const std::span<const NodeIndex> active_nodes = constellation_.run_step(now_);
   store_.audit_store(now_);
   for (const NodeIndex node : active_nodes) collect_events(node);
+}
+
+void Simulation::apply_speed_limits(double time_s) {
+  for (std::size_t index = 0; index < store_speeds_.size(); ++index)
+    store_speeds_[index].set_limit(scenario_.get_store_limit(index, time_s), now_);
+  for (NodeIndex node = 0; node < get_hosts().size(); ++node)
+    get_hosts()[node].set_speed_limit(scenario_.get_node_limit(node, time_s), now_);
 }
 
 void Simulation::collect_events(NodeIndex node) {

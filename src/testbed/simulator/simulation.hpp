@@ -12,7 +12,7 @@ struct SimulationSetup {
   RunDescription description;
   std::vector<HostSettings> hosts;  ///< Indexed by NodeIndex.
   std::vector<SimulatedFault> faults;
-  std::size_t store_count = 1;  ///< The stores are directories of one disk.
+  std::size_t store_count = 1;  ///< At least the scenario's. The stores are directories of one disk.
   std::size_t thread_count = 1;
   /// Recovers a copy of a satellite's spool after every step that changed its disk, which finds a loss in the step that
   /// causes it. Off by default, because the cost of each step then grows with the spool; the spools are still audited
@@ -48,6 +48,7 @@ class Simulation {
   SourceAuditor& get_source_auditor() { return sources_; }
 
  private:
+  void apply_speed_limits(double time_s);
   void collect_events(NodeIndex node);
   void record_samples();
 
@@ -60,6 +61,8 @@ class Simulation {
 
   RunRecorder recorder_;
   SimulatedDisk store_disk_;
+  std::vector<SharedStoreSpeed> store_speeds_;
+  std::set<double> limit_transitions_s_;
   HostEnvironment environment_;
   Constellation constellation_;
   StoreAuditor store_;

@@ -3,14 +3,37 @@
 #include <cmath>
 
 namespace crossflow {
+namespace {
+
+/// Drains the writes that are queued when a limit ends.
+constexpr Rate kUnlimitedRate = 1'000'000'000_mbps;
+
+}  // namespace
+
+void SharedStoreSpeed::set_limit(const SpeedLimit& limit, TimePoint now) {
+  advance_time(now);
+  limit_ = limit;
+  writes_.set_rate(limit.write_rate.value_or(kUnlimitedRate));
+}
+
+void SharedStoreSpeed::advance_time(TimePoint time) {
+  writes_.advance_time(time, [](const std::shared_ptr<OptionalTime>& end_time, TimePoint end) { *end_time = end; });
+}
 
 void VirtualExecutor::submit_job(std::unique_ptr<Job> job) {
   jobs_.emplace(now_ + 1ns + draw_delay(), PendingJob{std::move(job)});
 }
 
+void VirtualExecutor::set_limit(const SpeedLimit& limit, TimePoint now) {
+  advance_writes(now);
+  limit_ = limit;
+  writes_.set_rate(std::min(limit.write_rate.value_or(kUnlimitedRate), speed_ ? speed_->rate : kUnlimitedRate));
+}
+
 bool VirtualExecutor::advance_job(TimePoint now) {
   now_ = now;
   if (!has_due_job()) advance_writes(now);
+  if (!has_due_job()) advance_store_writes();
   if (!has_due_job()) return false;
   const auto entry = jobs_.extract(jobs_.begin());
   if (entry.mapped().has_run) {
@@ -22,41 +45,58 @@ bool VirtualExecutor::advance_job(TimePoint now) {
 }
 
 OptionalTime VirtualExecutor::get_wake_time() const {
-  return get_earliest(jobs_.empty() ? OptionalTime() : jobs_.begin()->first, get_next_write_end());
+  OptionalTime time = get_earliest(jobs_.empty() ? OptionalTime() : jobs_.begin()->first, writes_.get_next_end());
+  // Writes that other nodes add later only delay those of this node.
+  for (const WritingJob& writing : store_writes_) {
+    const OptionalTime end = get_earliest(*writing.store_end_time, writing.charges.store->writes_.get_next_end());
+    time = get_earliest(time, OptionalTime(end.value() + clock_offset_));
+  }
+  return time;
+}
+
+void VirtualExecutor::charge_sync(SharedStoreSpeed* store) {
+  charges_.completion_delay += limit_.sync_latency;
+  if (speed_) charges_.completion_delay += speed_->sync_latency;
+  if (store == nullptr) return;
+  charges_.completion_delay += store->limit_.sync_latency;
+  charges_.store = store;
 }
 
 void VirtualExecutor::run_job(std::unique_ptr<Job> job, TimePoint due_time) {
-  charged_bytes_ = 0;
-  charged_sync_count_ = 0;
+  charges_ = {};
   job->run();
-  const Duration delay = draw_delay();
-  if (!speed_) {
-    jobs_.emplace(now_ + delay, PendingJob{std::move(job), /*has_run=*/true});
-    return;
-  }
+  charges_.completion_delay += draw_delay();
+  WritingJob writing{std::move(job), charges_};
+  if (!speed_ && !limit_.write_rate) return start_store_write(std::move(writing), now_);
   // The write starts when the job was due, so a job that is shorter than a step takes no further step.
   advance_writes(due_time);
-  writes_.emplace(bytes_per_job_ + charged_bytes_,
-                  WritingJob{std::move(job), delay + charged_sync_count_ * speed_->sync_latency});
+  writes_.add_write(charges_.byte_count, std::move(writing));
 }
 
 void VirtualExecutor::advance_writes(TimePoint time) {
-  if (!speed_ || time < write_time_) return;
-  for (OptionalTime end = get_next_write_end(); end && *end <= time; end = get_next_write_end()) {
-    const auto entry = writes_.extract(writes_.begin());
-    write_time_ = *end;
-    bytes_per_job_ = entry.key();
-    jobs_.emplace(*end + entry.mapped().completion_delay, PendingJob{std::move(entry.mapped().job), /*has_run=*/true});
-  }
-  if (!writes_.empty())
-    bytes_per_job_ += speed_->rate.to_bytes_per_second() * to_seconds(time - write_time_) / writes_.size();
-  write_time_ = time;
+  writes_.advance_time(time, [this](WritingJob writing, TimePoint end) { start_store_write(std::move(writing), end); });
 }
 
-OptionalTime VirtualExecutor::get_next_write_end() const {
-  if (!speed_ || writes_.empty()) return std::nullopt;
-  const double remaining_bytes = std::max(0.0, writes_.begin()->first - bytes_per_job_);
-  return write_time_ + from_seconds(remaining_bytes * writes_.size() / speed_->rate.to_bytes_per_second());
+void VirtualExecutor::start_store_write(WritingJob writing, TimePoint time) {
+  SharedStoreSpeed* const store = writing.charges.store;
+  if (store == nullptr || !store->limit_.write_rate || writing.charges.byte_count == 0)
+    return schedule_completion(writing, time);
+  writing.store_end_time = std::make_shared<OptionalTime>();
+  store->advance_time(time - clock_offset_);
+  store->writes_.add_write(writing.charges.byte_count, writing.store_end_time);
+  store_writes_.push_back(std::move(writing));
+}
+
+void VirtualExecutor::advance_store_writes() {
+  for (WritingJob& writing : store_writes_) {
+    writing.charges.store->advance_time(now_ - clock_offset_);
+    if (const OptionalTime end = *writing.store_end_time) schedule_completion(writing, *end + clock_offset_);
+  }
+  store_writes_.remove_if([](const WritingJob& writing) { return !writing.job; });
+}
+
+void VirtualExecutor::schedule_completion(WritingJob& writing, TimePoint end_time) {
+  jobs_.emplace(end_time + writing.charges.completion_delay, PendingJob{std::move(writing.job), /*has_run=*/true});
 }
 
 Duration VirtualExecutor::draw_delay() {

@@ -172,6 +172,18 @@ TEST(ScoreTest, UrgentFilesOfAnySizeHaveTheirOwnLatency) {
   EXPECT_THAT(evaluate_run(scenario, {}, observations).scores.latencies.back(), testing::FieldsAre("urgent", 2, 4, 4));
 }
 
+TEST(ScoreTest, ReceiptsAndReleasesHaveTheirOwnScores) {
+  const Scenario scenario = load_scenario({.transfers = "1,far,a,1000\n1,far,a,3000"});
+  RunObservations observations{.releases = {{scenario.get_file_key(0), 2}, {scenario.get_file_key(1), 101}},
+                               .outcomes = {{0, 7}}};
+  EXPECT_EQ(evaluate_run(scenario, {}, observations).scores.last_receipt_s, std::nullopt);
+  observations.outcomes.push_back({1, 104});
+  const RunScores scores = evaluate_run(scenario, {}, observations).scores;
+  EXPECT_EQ(scores.receipt_latencies[0].p99_s, 103);
+  EXPECT_EQ(scores.last_receipt_s, 104);
+  EXPECT_EQ(scores.released_rate.to_bytes_per_second(), 10);
+}
+
 TEST(ScoreTest, ByteDecodedTwiceCountsInItsFirstSecond) {
   const Scenario scenario = load_scenario({});
   RunRecorder recorder(scenario);

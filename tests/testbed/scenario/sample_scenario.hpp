@@ -16,6 +16,7 @@ struct SampleScenario {
   std::string tenants = "a,1\nb,3\n";
   std::string transfers = "0,far,a,1000\n";
   std::string faults;
+  std::string stores;
 
   [[nodiscard]] Result<Scenario> read_files(const ScenarioOverrides& overrides = {}) const {
     const std::pair<const char*, std::string> files[] = {
@@ -27,7 +28,8 @@ struct SampleScenario {
              links},
         {"tenants.csv", "tenant,weight,min_rate_mbps,domain\n" + tenants},
         {"transfers.csv", "start_s,node,tenant,size_bytes,priority,duplicate_of\n" + transfers},
-        {"faults.csv", "at_s,node,action,duration_s\n" + faults}};
+        {"faults.csv", "at_s,node,action,duration_s,rate_mbps,sync_ms,receive_rate_mbps\n" + faults},
+        {"stores.csv", "store,rate_mbps,sync_ms\n" + stores}};
     const TemporaryDirectory directory;
     for (const auto& [name, text] : files) RETURN_IF_ERROR(write_text_file(directory.get_path() + '/' + name, text));
     return read_scenario(directory.get_path(), overrides);

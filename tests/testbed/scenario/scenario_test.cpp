@@ -3,12 +3,14 @@
 #include "base/crypto/sha256.hpp"
 #include "testbed/scenario/fleet_layout.hpp"
 #include "testbed/scenario/generated_content.hpp"
+#include "testbed/scenario/scenario_writer.hpp"
 #include "tests/testbed/scenario/sample_scenario.hpp"
 
 namespace crossflow {
 namespace {
 
 using testing::ElementsAre;
+using testing::FieldsAre;
 using testing::HasSubstr;
 
 std::vector<std::string> describe_contacts(const Scenario& scenario, NodeIndex node) {
@@ -55,6 +57,20 @@ TEST(ScenarioReaderTest, DuplicatesShareTheFileOfTheFirstRow) {
   EXPECT_FALSE(scenario.find_row("b", "row-3"));
 }
 
+TEST(ScenarioReaderTest, OverlappingLimitsTakeTheLowestRateAndAddTheirLatencies) {
+  const SampleScenario sample{.faults = "2,west,slow,8,40,5\n5,west,Slow,9,400,1\n5,ground-1,slow,1,,,20",
+                              .stores = "east\nwest,100,30"};
+  const TemporaryDirectory directory;
+  ASSERT_TRUE(write_scenario(load_scenario(sample), directory.get_path()));
+  const Scenario scenario = require_value(read_scenario(directory.get_path(), {.scale = 0.5}));
+  EXPECT_TRUE(scenario.get_store_limit(0, 6).is_unlimited());
+  EXPECT_THAT(scenario.get_store_limit(1, 1), FieldsAre(50_mbps, 30ms, std::nullopt));
+  EXPECT_THAT(scenario.get_store_limit(1, 6), FieldsAre(20_mbps, 36ms, std::nullopt));
+  EXPECT_THAT(scenario.get_store_limit(1, 10), FieldsAre(50_mbps, 31ms, std::nullopt));
+  EXPECT_THAT(scenario.get_node_limit(4, 5), FieldsAre(std::nullopt, 0ms, 10_mbps));
+  EXPECT_TRUE(scenario.get_node_limit(1, 5).is_unlimited());
+}
+
 TEST(ScenarioReaderTest, ErrorsNameTheCause) {
   const std::pair<SampleScenario, const char*> cases[] = {
       {{.settings = "seed = 1"}, "duration_s: this key is required"},
@@ -63,6 +79,13 @@ TEST(ScenarioReaderTest, ErrorsNameTheCause) {
       {{.nodes = "x,satellite,d\nx,station"}, R"(nodes.csv: row 3: column node: "x" occurs twice)"},
       {{.nodes = "../x,satellite,d"}, "nodes.csv: row 2: column node"},
       {{.nodes = "ground-1,satellite,d"}, "reserved for a ground node"},
+      {{.stores = "gs"}, "already the name of a node or a store"},
+      {{.stores = "east,0"}, "stores.csv: row 2: column rate_mbps"},
+      {{.faults = "1,gs,slow,5"}, "slow needs rate_mbps"},
+      {{.faults = "1,gs,kill,5,10"}, "no other action takes them"},
+      {{.faults = "1,store-0,kill,5"}, "only slow applies to a store"},
+      {{.faults = "1,store-0,slow,5,,,10"}, "receive_rate_mbps: applies only to a node"},
+      {{.faults = "1,store-1,slow,5,10"}, R"(node "store-1" is not in)"},
       {{.nodes = "gs,station"}, "at least one satellite"},
       {{.links = "0,9,far,0,moon,0,1,,5,0"}, R"(column node_b: node "moon" is not in nodes.csv)"},
       {{.links = "0,9,gs,0,far,4,1,,5,0"}, "the station is node_b"},

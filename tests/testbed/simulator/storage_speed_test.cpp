@@ -54,5 +54,44 @@ TEST(StorageSpeedTest, SyncsDelayTheAcceptanceAndTheReceipt) {
   EXPECT_GE(delivery.acknowledged_s.value(), delivery.accepted_s.value() + 2);
 }
 
+/// 40 files of 50 kB, which the links deliver within a second.
+TestScenario make_fast_scenario() {
+  TestScenario scenario(1, 1, 3);
+  scenario.add_link(0, scenario.get_station(0), {.rate = 50_mbps, .delay = 5ms});
+  for (int index = 0; index < 40; ++index) scenario.add_file(0, 50'000);
+  return scenario;
+}
+
+double measure_last_receipt_s(const Scenario& scenario, bool has_payload = false) {
+  const RunRecord record = Simulation(scenario, make_simulation_setup(scenario, {}, has_payload)).finish_run();
+  EXPECT_TRUE(has_kept_promises(record));
+  return record.scores.last_receipt_s.value();
+}
+
+TEST(StorageSpeedTest, GroundNodesShareTheRateOfAStore) {
+  TestScenario scenario = make_fast_scenario();
+  EXPECT_LT(measure_last_receipt_s(scenario), 1.5);
+  scenario.stores = {{"only", {.write_rate = 2_mbps}}};
+  for (const bool has_payload : {true, false}) EXPECT_NEAR(measure_last_receipt_s(scenario, has_payload), 8.5, 0.5);
+  scenario.stores.push_back({"second", {.write_rate = 2_mbps}});
+  EXPECT_NEAR(measure_last_receipt_s(scenario), 5, 1);
+}
+
+TEST(StorageSpeedTest, SlowFaultEndsForWritesThatAreWaiting) {
+  for (const bool is_store : {true, false}) {
+    TestScenario scenario = make_fast_scenario();
+    for (std::size_t index = 0; index < (is_store ? 1 : 3); ++index)
+      scenario.slow_faults.push_back(
+          {0, 6, is_store, is_store ? index : scenario.get_ground_node(index), {.write_rate = 0.01_mbps}});
+    EXPECT_NEAR(measure_last_receipt_s(scenario), 6.5, 0.5);
+  }
+}
+
+TEST(StorageSpeedTest, SlowReceiverLimitsTheRateWithAndWithoutPayload) {
+  TestScenario scenario = make_fast_scenario();
+  scenario.slow_faults = {{0, 100, /*is_store=*/false, scenario.get_station(0), {.receive_rate = 4_mbps}}};
+  for (const bool has_payload : {true, false}) EXPECT_GT(measure_last_receipt_s(scenario, has_payload), 4);
+}
+
 }  // namespace
 }  // namespace crossflow

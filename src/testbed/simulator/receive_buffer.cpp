@@ -1,0 +1,28 @@
+#include "testbed/simulator/receive_buffer.hpp"
+
+#include <algorithm>
+
+namespace crossflow {
+
+void ReceiveBuffer::pass_datagrams(std::vector<SimulatedDatagram>& datagrams, TimePoint now) {
+  if (!rate_ && queue_.empty()) return;
+  std::ranges::stable_sort(datagrams, {}, &SimulatedDatagram::arrival);
+  for (const SimulatedDatagram& datagram : datagrams) {
+    if (queued_bytes_ + datagram.wire_bytes > kCapacityBytes) continue;
+    queued_bytes_ += datagram.wire_bytes;
+    queue_.push_back({datagram, to_bytes(datagram.bytes)});
+  }
+  datagrams.clear();
+  read_buffers_.clear();
+  for (; !queue_.empty() && (!rate_ || read_time_ <= now); queue_.pop_front()) {
+    auto& [datagram, bytes] = queue_.front();
+    if (rate_)
+      read_time_ =
+          std::max(read_time_, datagram.arrival) + from_seconds(datagram.wire_bytes / rate_->to_bytes_per_second());
+    queued_bytes_ -= datagram.wire_bytes;
+    datagram.bytes = read_buffers_.emplace_back(std::move(bytes));
+    datagrams.push_back(datagram);
+  }
+}
+
+}  // namespace crossflow
