@@ -77,6 +77,8 @@ void add_transfer_command(CLI::App& app, int& exit_code, TransferAction action, 
     command->add_option("priority", options->priority, "bulk, normal or urgent")->required();
   CLI::Option* transfers = command->add_option("transfers", options->transfers, "Each is FILE_ID or TENANT/FILE_ID");
   if (action == TransferAction::Show) {
+    command->get_option("--json")->description(
+        "Print one JSON object with the node and its transfers, or one line for each named transfer");
     command->add_option("--state", options->state, "List only the transfers in this state")->excludes(transfers);
     command->add_flag("--node", options->describes_only_node, "List no transfers")->excludes(transfers);
   } else {
