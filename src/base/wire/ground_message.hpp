@@ -8,6 +8,7 @@
 
 #include "base/core/bytes.hpp"
 #include "base/core/identity.hpp"
+#include "base/core/time.hpp"
 
 namespace crossflow {
 
@@ -19,6 +20,12 @@ struct GroundAddress {
 
   auto operator<=>(const GroundAddress&) const = default;
 };
+
+/// A query for this address asks the first station for the weights of the ground nodes. A station of version 0.3.0
+/// passes it on like any other.
+inline constexpr GroundAddress kStationAddress{0, /*is_node_id=*/true};
+/// How long a source uses those weights.
+inline constexpr Duration kGroundWeightLifetime = 30s;
 
 struct GroundQuery {
   GroundAddress destination;

@@ -31,7 +31,13 @@ StationForwarder::StationForwarder(std::size_t port_count, std::size_t symbol_by
       poll_interval_(poll_interval),
       egress_(egress),
       selector_(selector),
-      queues_(port_count + 1) {}
+      queues_(port_count + 1),
+      sent_symbols_(port_count) {}
+
+void StationForwarder::add_port() {
+  queues_.emplace(queues_.end() - 1);
+  sent_symbols_.push_back(0);
+}
 
 void StationForwarder::enqueue_batch(RelayedBatch entry) {
   // The queues are in deadline order, and bulk data is usually overdue here. No later node needs the true deadline.
@@ -71,6 +77,7 @@ void StationForwarder::poll(Rate backhaul_rate, TimePoint now) {
     SymbolBatch batch = take_batch(queues_[*best_port], std::min(allowed_symbols, burst_symbols), egress_, now);
     const ByteCount byte_count = batch.get_byte_count(symbol_bytes_);
     sent_bytes_ += byte_count;
+    sent_symbols_[*best_port] += batch.get_symbol_count();
     paced_time_ = std::max(paced_time_, now) + std::min<Duration>(byte_count / backhaul_rate, 1s);
     egress_.send_batch(*best_port, std::move(batch), now);
   }

@@ -16,7 +16,7 @@ class StationForwarder {
   StationForwarder(std::size_t port_count, std::size_t symbol_bytes, Duration poll_interval, Egress& egress,
                    const GroundSelector& selector);
 
-  void add_port() { queues_.emplace(queues_.end() - 1); }
+  void add_port();
   /// Calls no link, so a link's callback may call it.
   void enqueue_batch(RelayedBatch entry);
   /// Call after the selector's set of ground nodes has changed. Calls no link.
@@ -25,10 +25,10 @@ class StationForwarder {
   void poll(Rate backhaul_rate, TimePoint now);
   [[nodiscard]] OptionalTime get_wake_time() const { return retry_time_; }
   [[nodiscard]] ByteCount count_queued_bytes() const;
-  [[nodiscard]] ByteCount get_queued_bytes(PortIndex port) const {
-    return queues_[port].get_symbol_count() * symbol_bytes_;
-  }
+  [[nodiscard]] std::size_t get_queued_symbols(PortIndex port) const { return queues_[port].get_symbol_count(); }
+  [[nodiscard]] ByteCount get_queued_bytes(PortIndex port) const { return get_queued_symbols(port) * symbol_bytes_; }
   [[nodiscard]] ByteCount get_sent_bytes() const { return sent_bytes_; }
+  [[nodiscard]] std::uint64_t get_sent_symbols(PortIndex port) const { return sent_symbols_[port]; }
 
  private:
   std::size_t symbol_bytes_;
@@ -37,6 +37,7 @@ class StationForwarder {
   const GroundSelector& selector_;
   /// One per port, and a last one for the batches that wait for any ground node to answer.
   std::vector<RelayQueue> queues_;
+  std::vector<std::uint64_t> sent_symbols_;  ///< By port.
   OptionalTime retry_time_;
   TimePoint paced_time_;
   ByteCount sent_bytes_ = 0;

@@ -17,7 +17,7 @@ namespace crossflow {
 /// so a fleet can be upgraded node by node (docs/link-protocol.md).
 using FeatureSet = std::uint64_t;
 inline constexpr FeatureSet kOperationsFeature = 1;  ///< Telemetry, commands and uploads.
-inline constexpr FeatureSet kBackhaulFeature = 2;    ///< The messages of backhaul.proto that 0.3.0 lacks.
+inline constexpr FeatureSet kBackhaulFeature = 16;   ///< The messages of backhaul.proto that 0.3.0 lacks.
 inline constexpr FeatureSet kSupportedFeatures = kOperationsFeature | kBackhaulFeature;
 
 class CongestionController;

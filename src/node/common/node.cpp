@@ -89,7 +89,7 @@ void Node::on_session_change(PortIndex port, const NodeIdentity* peer, TimePoint
 
 void Node::on_message(PortIndex port, MessageChannel channel, ByteView message, TimePoint now) {
   if (channel == MessageChannel::Fleet) fleet_agent_->handle_message(port, message);
-  if (channel == MessageChannel::Backhaul && !handle_backhaul_message(port, message)) ++unknown_message_count_;
+  if (channel == MessageChannel::Backhaul && !handle_backhaul_message(port, message, now)) ++unknown_message_count_;
   if (channel != MessageChannel::Ground) return;
   Result<RoutedMessage> routed = decode_routed_message(message, port);
   if (!routed) {

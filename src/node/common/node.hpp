@@ -70,7 +70,7 @@ class Node : protected PortObserver {
   /// Sends a tunnel request on toward the station that hears its terminal.
   virtual void route_tunnel_request(RoutedMessage request, TimePoint now) = 0;
   /// Returns false if the node does not know the kind of the message.
-  virtual bool handle_backhaul_message(PortIndex /*port*/, ByteView /*message*/) { return false; }
+  virtual bool handle_backhaul_message(PortIndex /*port*/, ByteView /*message*/, TimePoint /*now*/) { return false; }
   /// Receives the tenant policy whenever a fleet document has changed it.
   virtual void set_policy(const std::shared_ptr<const FleetPolicy>& /*policy*/) {}
   void on_session_change(PortIndex port, const NodeIdentity* peer, TimePoint now) override;

@@ -1,10 +1,13 @@
 #include "node/ground/ground_node.hpp"
 
 #include "base/crypto/credentials.hpp"
+#include "base/wire/protobuf_bytes.hpp"
 #include "fleet/agent/fleet_agent.hpp"
 #include "node/common/node_seeds.hpp"
 #include "node/common/node_statistics.hpp"
 #include "node/common/port_set.hpp"
+#include "node/ground/backhaul.pb.h"
+#include "transfer/ground/write_timer.hpp"
 
 namespace crossflow {
 namespace {
@@ -84,6 +87,7 @@ void GroundNode::poll_role(TimePoint now) {
     forward_reply({.route = std::move(reply->route), .reply_payload = std::move(reply->payload)}, now);
   }
   announce_store_state(now);
+  announce_write_load(now);
   if (receiver_.is_backlogged()) return;
   for (const WithheldCredit& credit : withheld_credits_)
     get_ports().release_credit(credit.source, credit.symbol_count, now);
@@ -108,6 +112,27 @@ void GroundNode::announce_store_state(TimePoint now) {
         get_ports().get_link(port).send_message(MessageChannel::Control, {static_cast<std::uint8_t>(state)}, now)) {
       announced_states_[port] = state;
     }
+  }
+}
+
+// Needs no timer, because the stations' keepalives poll the node.
+void GroundNode::announce_write_load(TimePoint now) {
+  constexpr Duration kInterval = 250ms;
+  if (now < next_write_load_time_) return;
+  next_write_load_time_ = now + kInterval;
+  backhaul::Message message;
+  backhaul::WriteLoad& load = *message.mutable_write_load();
+  for (const auto& [write_class, latency] : receiver_.get_write_timer().get_latencies(now)) {
+    load.add_write_classes(write_class);
+    load.add_latencies_ms(static_cast<std::uint32_t>(latency / 1ms));
+  }
+  if (load.write_classes().empty()) return;
+  load.set_backlog_bytes(receiver_.get_counters().store_backlog_bytes);
+  const Bytes encoded = encode_protobuf(message);
+  for (PortIndex port = 0; port < get_ports().size(); ++port) {
+    const LinkStatus& status = get_ports().get_status(port);
+    if (status.is_usable && (status.features & kBackhaulFeature) != 0)
+      get_ports().get_link(port).send_message(MessageChannel::Backhaul, encoded, now);
   }
 }
 

@@ -41,7 +41,7 @@ class GroundNode final : public Node {
 
   void poll_role(TimePoint now) override;
   void handle_routed_message(RoutedMessage message, TimePoint now) override;
-  bool handle_backhaul_message(PortIndex port, ByteView message) override {
+  bool handle_backhaul_message(PortIndex port, ByteView message, TimePoint /*now*/) override {
     return relay_.handle_message(port, message);
   }
   void route_tunnel_request(RoutedMessage request, TimePoint now) override;
@@ -51,6 +51,7 @@ class GroundNode final : public Node {
   void on_session_change(PortIndex port, const NodeIdentity* peer, TimePoint now) override;
   void admit_early_inputs(TimePoint now);
   void announce_store_state(TimePoint now);
+  void announce_write_load(TimePoint now);
 
   StoreSupervisor supervisor_;
   std::map<PortIndex, EarlyInput> early_inputs_;
@@ -59,6 +60,7 @@ class GroundNode final : public Node {
   std::vector<WithheldCredit> withheld_credits_;
   UsageAggregator usage_aggregator_;
   WallClock wall_clock_;
+  TimePoint next_write_load_time_;
   std::uint64_t received_symbol_hops_ = 0;
   GroundRelay relay_{get_id(), get_ports()};
 };

@@ -20,13 +20,18 @@ class SlowPathDetector {
       // The estimate of an idle path may be stale, so kMinSlowDuration starts with its first data.
       slow_start_ = get_earliest(slow_start_, now);
     }
-    if (slow_start_ && now >= *slow_start_ + kMinSlowDuration && queued_bytes > capacity * kMaxQueueTime) {
-      const bool is_recurrence = now < retry_time_ + kMaxRetryDelay;
-      retry_delay_ = is_recurrence ? std::min(kBackoffFactor * retry_delay_, kMaxRetryDelay) : kMinRetryDelay;
-      retry_time_ = now + retry_delay_;
-      slow_start_.reset();
-    }
+    if (slow_start_ && now >= *slow_start_ + kMinSlowDuration && queued_bytes > capacity * kMaxQueueTime)
+      avoid_path(now);
     return now < retry_time_;
+  }
+
+  /// Makes the verdict true until the next retry, for a cause that the capacity does not show.
+  void avoid_path(TimePoint now) {
+    if (now < retry_time_) return;
+    const bool is_recurrence = now < retry_time_ + kMaxRetryDelay;
+    retry_delay_ = is_recurrence ? std::min(kBackoffFactor * retry_delay_, kMaxRetryDelay) : kMinRetryDelay;
+    retry_time_ = now + retry_delay_;
+    slow_start_.reset();
   }
 
  private:

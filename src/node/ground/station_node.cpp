@@ -1,7 +1,12 @@
 #include "node/ground/station_node.hpp"
 
+#include "base/core/arithmetic.hpp"
+#include "base/wire/protobuf_bytes.hpp"
 #include "mesh/forwarding/routed_message.hpp"
+#include "node/common/node_statistics.hpp"
 #include "node/common/port_set.hpp"
+#include "node/ground/backhaul.pb.h"
+#include "transfer/format/status_format.pb.h"
 
 namespace crossflow {
 
@@ -14,7 +19,8 @@ StationNode::StationNode(const NodeSettings& settings, const NodeEnvironment& en
     : MeshNode(settings, environment, now),
       forwarder_(settings.ports.size(), settings.symbol_format.get_symbol_bytes(), settings.poll_interval, get_ports(),
                  selector_),
-      reporter_(get_id(), get_ports(), selector_) {}
+      reporter_(get_id(), get_ports(), selector_),
+      relay_buffer_bytes_(settings.relay_buffer_bytes) {}
 
 OptionalTime StationNode::get_wake_time() const {
   return get_earliest(MeshNode::get_wake_time(), forwarder_.get_wake_time());
@@ -27,27 +33,85 @@ void StationNode::add_port(const PortSettings& port, TimePoint now) {
   reporter_.add_port();
 }
 
+NodeStatistics StationNode::get_statistics() const {
+  NodeStatistics statistics = MeshNode::get_statistics();
+  weights_.add_faults(statistics.faults);
+  return statistics;
+}
+
 void StationNode::poll_role(TimePoint now) {
+  update_weights(now);
   update_path_states(now);
   poll_controller(now);
   reporter_.poll(now);
   const Rate capacity = get_backhaul_capacity();
   forwarder_.poll(capacity, now);
-  if (meter_.update_limit(forwarder_.count_queued_bytes(), forwarder_.get_sent_bytes(), capacity,
-                          get_controller().get_reaction_time(), now))
+  // The sources steer away from a lagging node, so its queue says nothing about what the station can carry.
+  ByteCount queued_bytes = forwarder_.count_queued_bytes();
+  for (const auto& [port, backhaul] : backhauls_) {
+    if (backhaul.is_lagging) queued_bytes -= forwarder_.get_queued_bytes(port);
+  }
+  if (meter_.update_limit(queued_bytes, forwarder_.get_sent_bytes(), capacity, get_controller().get_reaction_time(),
+                          now))
     get_controller().handle_input_change(now);
 }
 
-void StationNode::update_path_states(TimePoint now) {
-  if (slow_paths_.empty()) return;
-  Rate max_rate;
-  for (const auto& [port, detector] : slow_paths_)
-    max_rate = std::max(max_rate, get_ports().get_status(port).unshared_rate);
-  const Rate equal_part = max_rate / static_cast<double>(slow_paths_.size());
-  for (auto& [port, detector] : slow_paths_) {
+// Needs no timer, because a link with outstanding symbols sends probes.
+void StationNode::update_weights(TimePoint now) {
+  constexpr Duration kInterval = 100ms;
+  if (now < next_weight_update_time_) return;
+  next_weight_update_time_ = now + kInterval;
+  std::vector<GroundWeights::Sample> samples;
+  for (auto& [port, backhaul] : backhauls_) {
     const LinkStatus& status = get_ports().get_status(port);
-    const bool is_slow =
-        detector.update_verdict(status.unshared_rate, equal_part, forwarder_.get_queued_bytes(port), now);
+    const std::uint64_t sent_symbols = forwarder_.get_sent_symbols(port);
+    const std::uint64_t released_symbols = sent_symbols - status.outstanding_symbols;
+    const Duration delay =
+        backhaul.delay_meter.measure_delay(sent_symbols + forwarder_.get_queued_symbols(port), released_symbols, now);
+    const bool has_progress = std::exchange(backhaul.released_symbols, released_symbols) < released_symbols;
+    // A distant node is not slow, although a lost packet needs a second round trip.
+    if (selector_.is_selectable(port))
+      samples.push_back({*status.peer, std::max(0ns, delay - 2 * status.round_trip), has_progress});
+  }
+  weights_.update_weights(samples, now);
+  for (auto& [port, backhaul] : backhauls_) {
+    const LinkStatus& status = get_ports().get_status(port);
+    const std::size_t withheld_symbols = subtract_saturating(status.outstanding_symbols, status.unconfirmed_symbols);
+    const bool withholds_credit = withheld_symbols > status.unconfirmed_symbols + status.credit_symbols;
+    backhaul.is_lagging =
+        weights_.is_outrun(status.peer->id) || (withholds_credit && weights_.has_long_delay(status.peer->id));
+  }
+}
+
+void StationNode::send_weights(const ReturnRoute& route, TimePoint now) {
+  constexpr double kMaxUplinkFraction = 0.05;
+  constexpr Duration kMaxBurst = 200ms;
+  const PortIndex port = route.arrival_ports.back();
+  TimePoint& reply_time = weight_reply_times_.try_emplace(port, now).first->second;
+  if (weights_.get_percentages().empty() || now < reply_time) return;
+  status_format::Reply reply;
+  for (const auto& [node, percentage] : weights_.get_percentages()) {
+    reply.mutable_ground_weights()->add_nodes(node);
+    reply.mutable_ground_weights()->add_percentages(percentage);
+  }
+  Bytes payload = encode_protobuf(reply);
+  const Duration send_duration = payload.size() / (kMaxUplinkFraction * get_ports().get_status(port).message_rate);
+  reply_time = std::max(reply_time, now - kMaxBurst) + std::min(send_duration, kGroundWeightLifetime);
+  forward_reply({.route = route, .reply_payload = std::move(payload)}, now);
+}
+
+void StationNode::update_path_states(TimePoint now) {
+  if (backhauls_.empty()) return;
+  Rate max_rate;
+  for (const auto& [port, backhaul] : backhauls_)
+    max_rate = std::max(max_rate, get_ports().get_status(port).unshared_rate);
+  const Rate equal_part = max_rate / static_cast<double>(backhauls_.size());
+  for (auto& [port, backhaul] : backhauls_) {
+    const LinkStatus& status = get_ports().get_status(port);
+    const ByteCount queued_bytes = forwarder_.get_queued_bytes(port);
+    // Steering moves no stream that has started, and older satellites do not steer.
+    if (backhaul.is_lagging && queued_bytes > relay_buffer_bytes_ / 2) backhaul.slow_path.avoid_path(now);
+    const bool is_slow = backhaul.slow_path.update_verdict(status.unshared_rate, equal_part, queued_bytes, now);
     const PathState usable_state = is_slow ? PathState::Slow : PathState::Working;
     if (!selector_.set_path_state(port, status.is_mtu_black_hole ? PathState::Blocked : usable_state)) continue;
     forwarder_.reassign_batches();
@@ -59,9 +123,27 @@ void StationNode::handle_routed_message(RoutedMessage message, TimePoint now) {
   if (!message.is_request()) return;
   if (!message.route.uplink) message.route.uplink = reporter_.get_uplink_share(message.route.arrival_ports.back());
   std::map<std::optional<PortIndex>, GroundRequest> requests;
-  for (GroundQuery& query : message.queries)
-    requests[selector_.select_port(query.destination)].push_back(std::move(query));
+  for (GroundQuery& query : message.queries) {
+    if (query.destination == kStationAddress && query.payload.empty()) {
+      send_weights(message.route, now);
+    } else {
+      requests[selector_.select_port(query.destination)].push_back(std::move(query));
+    }
+  }
   for (auto& [port, queries] : requests) send_routed_message(port, {message.route, std::move(queries)}, now);
+}
+
+bool StationNode::handle_backhaul_message(PortIndex port, ByteView message, TimePoint now) {
+  const Result<backhaul::Message> parsed = parse_protobuf<backhaul::Message>(message);
+  if (!parsed || !selector_.has_port(port)) return false;
+  if (parsed->has_credit_request()) get_ports().grant_credit(port);
+  if (!parsed->has_write_load()) return parsed->has_credit_request();
+  const backhaul::WriteLoad& report = parsed->write_load();
+  WriteLoad load{.backlog_bytes = report.backlog_bytes()};
+  for (int index = 0; index < std::min(report.write_classes_size(), report.latencies_ms_size()); ++index)
+    load.latencies[report.write_classes(index)] = report.latencies_ms(index) * 1ms;
+  weights_.set_write_load(get_ports().get_status(port).peer->id, std::move(load), now);
+  return true;
 }
 
 void StationNode::route_tunnel_request(RoutedMessage request, TimePoint now) {
@@ -76,10 +158,10 @@ void StationNode::on_session_change(PortIndex port, const NodeIdentity* peer, Ti
   MeshNode::on_session_change(port, peer, now);
   reporter_.handle_session_change(port);
   selector_.remove_port(port);
-  slow_paths_.erase(port);
+  backhauls_.erase(port);
   if (peer != nullptr && peer->role == Role::Ground) {
     selector_.add_ground_node(port, peer->id);
-    slow_paths_.try_emplace(port);
+    backhauls_[port].released_symbols = forwarder_.get_sent_symbols(port);
   }
   forwarder_.reassign_batches();
   get_controller().handle_input_change(now);

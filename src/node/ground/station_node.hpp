@@ -4,6 +4,8 @@
 #include "mesh/forwarding/station_forwarder.hpp"
 #include "node/common/mesh_node.hpp"
 #include "node/ground/backhaul_meter.hpp"
+#include "node/ground/delay_meter.hpp"
+#include "node/ground/ground_weights.hpp"
 #include "node/ground/slow_path_detector.hpp"
 #include "node/ground/station_reporter.hpp"
 
@@ -16,30 +18,43 @@ class StationNode final : public MeshNode {
 
   [[nodiscard]] OptionalTime get_wake_time() const override;
   void add_port(const PortSettings& port, TimePoint now) override;
+  [[nodiscard]] NodeStatistics get_statistics() const override;
 
  private:
+  /// A session with a ground node.
+  struct Backhaul {
+    SlowPathDetector slow_path;
+    DelayMeter delay_meter;
+    std::uint64_t released_symbols = 0;
+    bool is_lagging = false;  ///< The ground node or its path holds up its queue, and not the station's uplink.
+  };
+
   StationNode(const NodeSettings& settings, const NodeEnvironment& environment, TimePoint now);
 
   void poll_role(TimePoint now) override;
   void handle_routed_message(RoutedMessage message, TimePoint now) override;
   void on_session_change(PortIndex port, const NodeIdentity* peer, TimePoint now) override;
   void on_message(PortIndex port, MessageChannel channel, ByteView message, TimePoint now) override;
-  bool handle_backhaul_message(PortIndex port, ByteView message) override {
-    return reporter_.handle_message(port, message);
-  }
+  bool handle_backhaul_message(PortIndex port, ByteView message, TimePoint now) override;
   void route_tunnel_request(RoutedMessage request, TimePoint now) override;
   void on_batch(RelayedBatch entry, TimePoint now) override;
   Rate get_ground_capacity() override { return meter_.get_capacity(get_backhaul_capacity()); }
   [[nodiscard]] std::optional<PortIndex> select_ground_port() const override { return selector_.select_port({}); }
   [[nodiscard]] Rate get_backhaul_capacity() const;
   void update_path_states(TimePoint now);
+  void update_weights(TimePoint now);
+  void send_weights(const ReturnRoute& route, TimePoint now);
 
   GroundSelector selector_;
-  std::map<PortIndex, SlowPathDetector> slow_paths_;  ///< For each session with a ground node.
+  std::map<PortIndex, Backhaul> backhauls_;
   StationForwarder forwarder_;
   StationReporter reporter_;
   std::uint32_t tunnel_request_count_ = 0;
   BackhaulMeter meter_;
+  ByteCount relay_buffer_bytes_;
+  GroundWeights weights_;
+  TimePoint next_weight_update_time_;
+  std::map<PortIndex, TimePoint> weight_reply_times_;  ///< The earliest time of each uplink's next one.
 };
 
 }  // namespace crossflow

@@ -7,13 +7,6 @@
 
 namespace crossflow {
 
-bool StationReporter::handle_message(PortIndex port, ByteView message) {
-  const Result<backhaul::Message> parsed = parse_protobuf<backhaul::Message>(message);
-  if (!parsed || !parsed->has_credit_request() || !selector_.has_port(port)) return false;
-  ports_.grant_credit(port);
-  return true;
-}
-
 void StationReporter::poll(TimePoint now) {
   constexpr Duration kMinReportInterval = 100ms;
   if (now < next_report_time_) return;

@@ -16,8 +16,6 @@ class StationReporter {
   void add_port() { sent_reports_.emplace_back(); }
   /// Call it when a session starts or ends. Calls no link.
   void handle_session_change(PortIndex port) { sent_reports_[port].clear(); }
-  /// Takes a message of MessageChannel::Backhaul from a ground node. Returns false if its kind is unknown.
-  bool handle_message(PortIndex port, ByteView message);
   /// Sends the report to each ground node that lacks it. Needs no timer, because keepalives poll the node.
   void poll(TimePoint now);
 

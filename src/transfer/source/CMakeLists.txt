@@ -1,1 +1,1 @@
-crossflow_add_module(transfer_source crossflow_coding crossflow_spool crossflow_transfer_format)
+crossflow_add_module(transfer_source crossflow_coding crossflow_forwarding crossflow_spool crossflow_transfer_format)

@@ -173,9 +173,9 @@ OptionalTime OutgoingFile::get_query_time() const {
 QueryTarget OutgoingFile::write_query(status_format::Query& query, TimePoint now) {
   for (auto& [index, stream] : streams_) {
     if (stream.get_query_time().value_or(TimePoint::max()) > now) continue;
-    stream.write_query(*query.mutable_stream(), now);
+    const GroundAddress destination = stream.write_query(*query.mutable_stream(), now);
     if (stream.needs_store_query(store_query_time_, now)) file_query_time_ = now;
-    return {stream.get_destination(), StreamReference{index, stream.get_source().stream_id}};
+    return {destination, StreamReference{index, stream.get_source().stream_id, destination, stream.is_probing()}};
   }
   has_sent_file_query_ = true;
   status_format::FileQuery& file_query = *query.mutable_file();
@@ -189,6 +189,8 @@ QueryTarget OutgoingFile::write_query(status_format::Query& query, TimePoint now
   } else {
     file_query_time_ = now + kLeaseRenewalInterval;
   }
+  const bool is_small_file = record_.size <= context_.settings.express_file_bytes;
+  file_query_address_ = context_.steering.steer_address(file_query_address_, is_small_file, now);
   return {file_query_address_, std::nullopt};
 }
 
@@ -201,6 +203,7 @@ bool OutgoingFile::handle_stream_report(StreamReference reference, const status_
                                         NodeId ground_node, TimePoint query_time, TimePoint now) {
   OutgoingStream* stream = find_stream(reference);
   if (stream == nullptr) return false;
+  const bool is_empty = report.state() == status_format::RECEIVING && report.rank_runs().empty();
   if (report.state() == status_format::STORED) {
     stream->confirm_all(ground_node, now);
     mark_stored(reference.segment_index, now);
@@ -210,9 +213,10 @@ bool OutgoingFile::handle_stream_report(StreamReference reference, const status_
     }
   } else if (report.state() == status_format::CORRUPT) {
     set_segment_state(reference.segment_index, SegmentState::Rejected);
-  } else if (stream->is_probing() && report.state() == status_format::RECEIVING && report.rank_runs().empty()) {
-    set_segment_state(reference.segment_index, SegmentState::Unsent);
-  } else {
+  } else if (stream->is_probing() && is_empty) {
+    if (stream->exclude_probed_address(reference.destination))
+      set_segment_state(reference.segment_index, SegmentState::Unsent);
+  } else if (!is_empty || !reference.is_probe) {
     stream->handle_report(report, ground_node, query_time, now);
     stream->queue_repairs(store_query_time_, now);
   }
@@ -241,8 +245,9 @@ void OutgoingFile::handle_file_report(const status_format::FileReport& report, T
   if (phase_ == Phase::QueryingStore) {
     phase_ = Phase::ProbingStreams;
     if (stored_segment_count_ < segments_.size()) file_query_time_ = now + kLeaseRenewalInterval;
-    // The only stream of a file belongs to the node that has just reported.
-    const bool needs_probes = segments_.size() > 1 || report.has_streams();
+    // The only stream of a file belongs to the node that has just reported, unless it may have been steered.
+    const bool needs_probes = segments_.size() > 1 || report.has_streams() ||
+                              context_.steering.list_likely_addresses(make_address(0), now).size() > 1;
     while (needs_probes && unsent_segment_count_ > 0 && streams_.size() < kMaxProbedStreams)
       open_next_stream().start_probe(now);
   }

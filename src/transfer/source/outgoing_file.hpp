@@ -18,6 +18,8 @@ class Query;
 struct StreamReference {
   std::uint32_t segment_index = 0;
   std::uint64_t stream_id = 0;
+  GroundAddress destination;
+  bool is_probe = false;  ///< The query may have gone to a node that does not own the stream.
 };
 
 struct QueryTarget {

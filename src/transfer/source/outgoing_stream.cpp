@@ -59,9 +59,15 @@ void OutgoingStream::queue_originals() {
 }
 
 void OutgoingStream::start_probe(TimePoint now) {
-  is_probing_ = true;
+  probed_addresses_ = context_.steering.list_likely_addresses(destination_, now);
   last_deadline_ = now;
   query_time_ = now;
+}
+
+bool OutgoingStream::exclude_probed_address(GroundAddress address) {
+  std::erase(probed_addresses_, address);
+  probe_index_ = 0;
+  return probed_addresses_.empty();
 }
 
 std::uint64_t OutgoingStream::get_confirmed_bytes() const {
@@ -73,6 +79,7 @@ bool OutgoingStream::is_generation_complete(std::size_t index) const {
 }
 
 void OutgoingStream::record_sent(const QueuedBatch& sent, TimePoint deadline, TimePoint now) {
+  if (!std::exchange(is_steered_, true)) destination_ = context_.steering.steer_address(destination_, is_express_, now);
   Generation& generation = generations_[sent.batch.header.block.generation_index];
   generation.deadline = std::max({generation.deadline, deadline, now});
   last_deadline_ = std::max(last_deadline_, generation.deadline);
@@ -100,11 +107,15 @@ void OutgoingStream::record_dropped(const QueuedBatch& dropped, TimePoint now) {
   query_time_ = get_earliest(query_time_, context_.align_query_time(now, interval));
 }
 
-void OutgoingStream::write_query(status_format::StreamQuery& query, TimePoint now) {
+GroundAddress OutgoingStream::write_query(status_format::StreamQuery& query, TimePoint now) {
   query.set_stream_id(source_->stream_id);
   query.set_needs_original_masks(context_.coding->needs_original_masks());
-  const bool needs_report = is_first_pass_sent_ || is_probing_;
+  const GroundAddress destination = is_probing() ? probed_addresses_[probe_index_++] : destination_;
+  if (probe_index_ < probed_addresses_.size()) return destination;
+  probe_index_ = 0;
+  const bool needs_report = is_first_pass_sent_ || is_probing();
   query_time_ = context_.align_query_time(now, needs_report ? get_query_interval(now) : kKeepAliveInterval);
+  return destination;
 }
 
 void OutgoingStream::handle_report(const status_format::StreamReport& report, NodeId ground_node, TimePoint query_time,
@@ -141,7 +152,7 @@ void OutgoingStream::handle_report(const status_format::StreamReport& report, No
       query_time - std::max(send_time_, progress_time_) >= std::max(2 * kUrgentQueryInterval, now - query_time);
   report_time_ = query_time;
   reporter_ = ground_node;
-  if (std::exchange(is_probing_, false)) queue_originals();
+  if (!std::exchange(probed_addresses_, {}).empty()) queue_originals();
 }
 
 void OutgoingStream::confirm_all(NodeId ground_node, TimePoint now) {

@@ -19,12 +19,14 @@ class OutgoingStream {
 
   /// Starts a new stream.
   void queue_originals();
-  /// Starts a stream that an earlier process may have sent: the first report decides what to queue.
+  /// Starts a stream that an earlier process may have sent: the first report with data decides what to queue.
   void start_probe(TimePoint now);
+  /// Records that `address` has none of the stream's data. Returns true if no probed address has any.
+  bool exclude_probed_address(GroundAddress address);
 
   [[nodiscard]] const StreamSource& get_source() const { return *source_; }
   [[nodiscard]] GroundAddress get_destination() const { return destination_; }
-  [[nodiscard]] bool is_probing() const { return is_probing_; }
+  [[nodiscard]] bool is_probing() const { return !probed_addresses_.empty(); }
   /// True once the ground has lost data of the stream, or has changed the node that receives it.
   [[nodiscard]] bool has_revoked_progress() const { return revocation_time_.has_value(); }
   [[nodiscard]] std::uint64_t get_confirmed_bytes() const;
@@ -37,7 +39,8 @@ class OutgoingStream {
   void record_dropped(const QueuedBatch& dropped, TimePoint now);
 
   [[nodiscard]] OptionalTime get_query_time() const { return query_time_; }
-  void write_query(status_format::StreamQuery& query, TimePoint now);
+  /// Returns the query's destination.
+  GroundAddress write_query(status_format::StreamQuery& query, TimePoint now);
   /// `report` answers a query sent at `query_time`, and has the state RECEIVING or DECODED.
   void handle_report(const status_format::StreamReport& report, NodeId ground_node, TimePoint query_time,
                      TimePoint now);
@@ -86,7 +89,10 @@ class OutgoingStream {
   TimePoint last_deadline_;
   TimePoint send_time_;  ///< Of the last symbol.
   bool is_urgent_ = false;
-  bool is_probing_ = false;
+  bool is_steered_ = false;  ///< The destination is final, unless a report moves the stream.
+  /// Those that have not answered. They are asked together, and `probe_index_` is the next one.
+  std::vector<GroundAddress> probed_addresses_;
+  std::size_t probe_index_ = 0;
   bool is_first_pass_sent_ = false;
 
   GroundAddress destination_;  ///< Names the owner once a ground node has reported data.

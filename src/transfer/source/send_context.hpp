@@ -3,6 +3,7 @@
 
 #include <bit>
 
+#include "transfer/source/ground_steering.hpp"
 #include "transfer/source/repair_timeout.hpp"
 #include "transfer/source/sender.hpp"
 
@@ -14,6 +15,7 @@ struct SendContext {
   Random random;
   Duration query_phase{static_cast<std::int64_t>(random() >> 24)};
   RepairTimeout repair_timeout;
+  GroundSteering steering;
   std::unique_ptr<SourceCoding> coding =
       settings.make_baseline_coding != nullptr ? settings.make_baseline_coding() : std::make_unique<SourceCoding>();
   SenderCounters counters;

@@ -259,6 +259,7 @@ class SpoolSender final : public Sender, private TransferListener {
                     counters.original_symbols + counters.repair_symbols + counters.redundant_symbols);
     flow.queue.record_sent(file, batch.get_symbol_count(), now);
     if (!transfer.file->has_unsent_data()) exchange_.refresh_route(batch.header.destination);
+    exchange_.record_sent(batch.get_symbol_count() * context_.get_symbol_bytes());
     on_changed(transfer, now);
     return batch;
   }

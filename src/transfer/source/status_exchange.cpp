@@ -15,6 +15,10 @@ constexpr std::size_t kRequestBytesPerReplyByte = 12;
 constexpr Rate kUnansweredRequestRate = Rate::from_bytes_per_second(4096);
 /// A sample of this many addresses almost always includes every ground node.
 constexpr std::size_t kMaxStaleRoutes = 16;
+/// A request asks for the weights if none has for this long. After twice as long and this many bytes of data,
+/// the query gets a request of its own.
+constexpr Duration kWeightQueryInterval = 200ms;
+constexpr ByteCount kWeightRefreshBytes = 4 << 20;
 constexpr std::size_t kMaxMissingCertificates = 1024;
 constexpr Duration kQueryLifetime = 30s;
 constexpr Duration kSilenceTimeout = 8s;
@@ -93,6 +97,11 @@ std::optional<GroundRequest> StatusExchange::poll_request(TimePoint now) {
     status_format::Query query;
     byte_count += request.emplace_back(encode_query(query, destination)).payload.size();
   }
+  if (now >= weight_query_time_ + kWeightQueryInterval) {
+    request.push_back({kStationAddress});
+    weight_query_time_ = now;
+    bytes_since_weight_query_ = 0;
+  }
   last_request_time_ = now;
   const std::size_t credited_bytes = std::min(paced_byte_count, request_credit_bytes_);
   request_credit_bytes_ -= credited_bytes;
@@ -112,6 +121,8 @@ void StatusExchange::handle_reply(ByteView payload, TimePoint now) {
 OptionalTime StatusExchange::get_wake_time() const {
   OptionalTime time = schedule_.empty() ? OptionalTime() : schedule_.begin()->first.first;
   if (!aborts_.empty()) time = get_earliest(time, aborts_.begin()->first);
+  if (bytes_since_weight_query_ >= kWeightRefreshBytes)
+    time = get_earliest(time, weight_query_time_ + 2 * kWeightQueryInterval);
   if (!stale_routes_.empty()) time = earliest_request_time_;
   return is_path_available_ && time ? std::max(earliest_request_time_, *time) : OptionalTime();
 }
@@ -167,6 +178,10 @@ void StatusExchange::update_ground_condition(const status_format::Reply& reply, 
 
 Result<> StatusExchange::dispatch_reply(ByteView payload, TimePoint now) {
   ASSIGN_OR_RETURN(const auto reply, parse_protobuf<status_format::Reply>(payload));
+  if (reply.has_ground_weights()) {
+    context_.steering.set_weights(reply.ground_weights(), now);
+    return {};
+  }
   earliest_request_time_ = last_request_time_ + kMinRequestInterval;
   request_credit_bytes_ = std::max(request_credit_bytes_, kRequestBytesPerReplyByte * payload.size());
   receipt_backlog_end_time_ = now + std::min<Duration>(reply.receipt_backlog_seconds() * 1s, kQueryLifetime);

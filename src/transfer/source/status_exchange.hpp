@@ -25,6 +25,8 @@ class StatusExchange {
 
   /// Gives the ground node a current route, on which it can push a receipt without being asked.
   void refresh_route(GroundAddress destination);
+  /// Call it for each batch. A source that keeps sending keeps the weights of the ground nodes current.
+  void record_sent(ByteCount byte_count) { bytes_since_weight_query_ += byte_count; }
   /// Asks the ground to discard the segments of an upload that will never be accepted.
   void abort_upload(const FileKey& key, std::uint64_t upload_id, TimePoint now);
   [[nodiscard]] bool has_unsent_aborts() const { return !aborts_.empty(); }
@@ -66,6 +68,8 @@ class StatusExchange {
   std::map<std::pair<TimePoint, std::int64_t>, Transfer*> schedule_;  ///< By query time and spool sequence.
   std::multimap<TimePoint, AbortedUpload> aborts_;                    ///< By query time.
   std::set<GroundAddress> stale_routes_;
+  TimePoint weight_query_time_ = TimePoint::min();  ///< Of the last one.
+  ByteCount bytes_since_weight_query_ = 0;
   bool is_path_available_ = false;
   TimePoint last_request_time_;
   TimePoint earliest_request_time_;

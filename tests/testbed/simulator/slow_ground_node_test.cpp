@@ -1,0 +1,86 @@
+// Whole fleets with one slow ground node of three.
+#include <algorithm>
+
+#include "node/common/node.hpp"
+#include "tests/testbed/simulator/test_scenario.hpp"
+
+namespace crossflow {
+namespace {
+
+constexpr double kDurationSeconds = 40;
+
+/// One satellite submits 10 files of 200 kB a second, which is 0.4 of its downlink.
+TestScenario make_steady_scenario() {
+  TestScenario scenario(1, 1, 3);
+  scenario.duration_s = kDurationSeconds;
+  scenario.add_link(0, scenario.get_station(0), {40_mbps, 5ms, 0.01});
+  for (int index = 0; index < 10 * kDurationSeconds; ++index) scenario.add_file(0, 200'000, 0.1 * index);
+  return scenario;
+}
+
+SimulationSetup make_setup(const Scenario& scenario) {
+  SimulationSetup setup = make_simulation_setup(scenario, {}, /*has_payload=*/false);
+  setup.description.checks_fairness = false;
+  return setup;
+}
+
+/// Returns the fraction of the files from `start_s` on whose receipt took over a second.
+double measure_late_fraction(const RunRecord& record, double start_s) {
+  double count = 0;
+  double late_count = 0;
+  for (std::size_t row = 0; row < record.deliveries.size(); ++row) {
+    const double submission_s = record.scenario.transfers[row].start_s;
+    if (submission_s < start_s) continue;
+    ++count;
+    late_count += record.deliveries[row].acknowledged_s.value_or(1e9) > submission_s + 1 ? 1 : 0;
+  }
+  return late_count / count;
+}
+
+std::vector<ComponentFault> list_station_faults(Simulation& simulation, const TestScenario& scenario) {
+  return simulation.get_hosts()[scenario.get_station(0)].get_node()->get_statistics().faults;
+}
+
+TEST(SlowGroundNodeTest, FilesAvoidANodeWithSlowWritesAndTheStationNamesIt) {
+  const TestScenario scenario = make_steady_scenario();
+  SimulationSetup setup = make_setup(scenario);
+  setup.hosts[scenario.get_ground_node(0)].max_job_delay = 20s;
+  Simulation simulation(scenario, std::move(setup));
+  simulation.run_until(kDurationSeconds - 1);
+  const std::vector<ComponentFault> faults = list_station_faults(simulation, scenario);
+  ASSERT_EQ(faults.size(), 1U);
+  EXPECT_TRUE(faults[0].message.starts_with(scenario.nodes[scenario.get_ground_node(0)].name));
+  const RunRecord record = simulation.finish_run();
+  ASSERT_TRUE(has_kept_promises(record));
+  EXPECT_LT(measure_late_fraction(record, /*start_s=*/5), 0.03);
+}
+
+TEST(SlowGroundNodeTest, StoreThatIsSlowForAllNodesIsNoFaultOfANode) {
+  TestScenario scenario = make_steady_scenario();
+  scenario.store_speed = {.sync_latency = 200ms};
+  Simulation simulation(scenario, make_setup(scenario));
+  for (double time_s = 1; time_s < kDurationSeconds; ++time_s) {
+    simulation.run_until(time_s);
+    ASSERT_TRUE(list_station_faults(simulation, scenario).empty()) << time_s;
+  }
+}
+
+TEST(SlowGroundNodeTest, RestartedSatelliteFindsTheSegmentsThatItHadSteered) {
+  TestScenario scenario(1, 1, 3);
+  scenario.add_link(0, scenario.get_station(0), {40_mbps, 5ms, 0.01});
+  // Each tenant's file is half sent at the restart.
+  for (int index = 0; index < 12; ++index) scenario.add_file(0, 4'000'000, /*start_s=*/5, fmt::format("t{}", index));
+  for (int index = 0; index < 50; ++index) scenario.add_file(0, 1000, 0.1 * index);
+  scenario.faults = {{10, 0, FaultAction::Kill, 1}};
+  SimulationSetup setup = make_setup(scenario);
+  setup.hosts[scenario.get_ground_node(0)].max_job_delay = 60s;
+  const RunRecord record = Simulation(scenario, std::move(setup)).finish_run();
+  ASSERT_TRUE(has_kept_promises(record));
+  std::uint64_t sent_symbols = 0;
+  for (const NodeStatistics& process : list_statistics(record, 0))
+    sent_symbols += process.sender.original_symbols + process.sender.repair_symbols;
+  EXPECT_LT(static_cast<double>(sent_symbols * SymbolFormat().get_symbol_bytes()), 1.05 * 48e6);
+}
+
+}  // namespace
+}  // namespace crossflow
