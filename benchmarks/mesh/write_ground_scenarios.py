@@ -1,7 +1,8 @@
 """Writes scenarios that load the ground segment, as OUTPUT/seedN/NAME (journal/slow-machines.md).
 
-`chain_*` has one satellite that submits 40 files of 2 MB a second to three ground nodes and three stores. `fleet_*` has
-60 satellites under a backlog, with six ground nodes and four stores. The rest of a name says what is slow.
+`chain_*` has one satellite that submits 40 files of 2 MB a second to three stores, through three ground nodes, or
+one in `chain_slow_store`. `fleet_*` has 60 satellites under a backlog, with six ground nodes and four stores.
+The rest of a name says what is slow.
 """
 
 import argparse
@@ -37,7 +38,7 @@ def write_chain(directory: Path, seed: int) -> None:
     write_csv(directory / "tenants.csv", "tenant", [["imaging"]])
     transfers = [[index / 40, "sat-0", "imaging", 2_000_000] for index in range(40 * 60)]
     write_csv(directory / "transfers.csv", "start_s node tenant size_bytes", transfers)
-    write_ground_segment(directory, 3, 3)
+    write_ground_segment(directory, 1 if directory.name == "chain_slow_store" else 3, 3)
 
 
 def write_ground_scenario(directory: Path, seed: int) -> None:

@@ -57,8 +57,13 @@ void EmulatedNetwork::set_links(EmulatedLinks links) {
   for (const EmulatedDestination& destination : links_.destinations)
     destination_counts_.push_back(&sent_counts_[destination.address]);
   models_.clear();
-  for (EmulatedPort& port : links_.ports)
-    models_.emplace_back(std::move(port.intervals), derive_seed(links_.seed, models_.size()));
+  path_models_.clear();
+  for (EmulatedPort& port : links_.ports) {
+    const std::uint64_t seed = derive_seed(links_.seed, models_.size());
+    models_.emplace_back(std::move(port.intervals), seed);
+    path_models_.push_back(
+        port.path_intervals.empty() ? nullptr : std::make_unique<LinkModel>(std::move(port.path_intervals), ~seed));
+  }
 }
 
 DatagramSink& EmulatedNetwork::get_sink(WallTime now) {
@@ -82,7 +87,8 @@ MutableByteView EmulatedNetwork::append_datagram(PortIndex port, std::size_t siz
   counters_.sent_bytes += size;
   if (is_isolated(send_time_)) return drop_datagram(PacketOutcome::Lost, size);
   const EmulatedPort& settings = links_.ports[port];
-  const PacketTransit delivery = models_[settings.shared_port.value_or(port)].send_packet(size, send_time_);
+  PacketTransit delivery = models_[settings.shared_port.value_or(port)].send_packet(size, send_time_);
+  if (path_models_[port]) delivery = path_models_[port]->forward_packet(size, delivery);
   if (delivery.outcome != PacketOutcome::Delivered) return drop_datagram(delivery.outcome, size);
 
   const std::uint64_t destination_index = settings.shared_port ? settings.shared_destination : delivery.destination;

@@ -26,6 +26,8 @@ struct EmulatedPort {
   /// If set, the port uses the link model of that port, and always sends to `shared_destination`.
   std::optional<PortIndex> shared_port;
   std::uint64_t shared_destination = 0;
+  /// If not empty, the packets then pass a model of these intervals.
+  std::vector<LinkInterval> path_intervals;
 };
 
 /// Times are those of to_model_time().
@@ -87,6 +89,7 @@ class EmulatedNetwork final : public Network, private DatagramSink {
   EmulatedLinks links_;
 
   std::vector<LinkModel> models_;
+  std::vector<std::unique_ptr<LinkModel>> path_models_;  // Null for a port without path intervals.
   TimePoint send_time_;
   std::uint32_t sender_id_ = 0;                         // Differs at each start.
   std::map<SocketAddress, std::uint32_t> sent_counts_;  // Modulo 2^32.

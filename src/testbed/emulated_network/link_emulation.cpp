@@ -21,11 +21,13 @@ LinkConditions read_conditions(ConfigurationTable& table) {
           .delay = table.get_duration("delay_ms", 1ms, 0, kMaxMilliseconds).value_or(0ms),
           .loss = table.get_number("loss", 0, 1).value_or(0),
           .mean_fade = table.get_duration("burst_ms", 1ms, 0, kMaxMilliseconds).value_or(0ms),
-          .corruption = table.get_number("corrupt", 0, 1).value_or(0)};
+          .corruption = table.get_number("corrupt", 0, 1).value_or(0),
+          .queue_duration = table.get_duration("queue_ms", 1ms, 0, kMaxMilliseconds)};
 }
 
 void read_link(ConfigurationTable& table, const NodeConfiguration& configuration,
-               const std::optional<SocketAddress>& listen, PortIntervals& intervals, EmulatedLinks& links) {
+               const std::optional<SocketAddress>& listen, PortIntervals& intervals, PortIntervals& path_intervals,
+               EmulatedLinks& links) {
   table.require_keys({"peer", "peer_port"});
   const std::optional<PortIndex> port = read_port_index(table, "port", links.ports.size());
   const std::uint64_t destination = links.destinations.size();
@@ -38,13 +40,19 @@ void read_link(ConfigurationTable& table, const NodeConfiguration& configuration
   if (table.has_key("via_port")) {
     const std::optional<PortIndex> shared_port = read_port_index(table, "via_port", links.ports.size());
     if (port) links.ports[*port] = {.shared_port = shared_port, .shared_destination = destination};
-    return;
   }
-  const auto [start, end] = read_interval(table, configuration.time_origin);
-  const LinkConditions conditions = read_conditions(table);
-  if (!port) return;
-  intervals.add_interval(table, *port, start, end);
-  links.ports[*port].intervals.push_back({to_model_time(start), to_model_time(end), destination, conditions});
+  const auto read_link_interval = [&](ConfigurationTable& entry, PortIntervals& earlier_intervals,
+                                      auto EmulatedPort::* list) {
+    const auto [start, end] = read_interval(entry, configuration.time_origin);
+    const LinkConditions conditions = read_conditions(entry);
+    if (!port) return;
+    earlier_intervals.add_interval(entry, *port, start, end);
+    (links.ports[*port].*list).push_back({to_model_time(start), to_model_time(end), destination, conditions});
+  };
+  if (!table.has_key("via_port")) read_link_interval(table, intervals, &EmulatedPort::intervals);
+  table.read_tables("path", [&](ConfigurationTable& entry) {
+    read_link_interval(entry, path_intervals, &EmulatedPort::path_intervals);
+  });
 }
 
 class ConfiguredEmulation final : public LinkEmulation {
@@ -93,8 +101,10 @@ class ConfiguredEmulation final : public LinkEmulation {
     intake_log_path_ = section.get_path("intake_log");
     links_ = {section.get_integer("seed", 0).value_or(0), std::vector<EmulatedPort>(configuration.node.ports.size())};
     PortIntervals intervals;
-    section.read_tables(
-        "links", [&](ConfigurationTable& table) { read_link(table, configuration, listen_, intervals, links_); });
+    PortIntervals path_intervals;
+    section.read_tables("links", [&](ConfigurationTable& table) {
+      read_link(table, configuration, listen_, intervals, path_intervals, links_);
+    });
     section.read_tables("isolations", [&](ConfigurationTable& table) {
       const auto [start, end] = read_interval(table, configuration.time_origin);
       links_.isolations.emplace_back(to_model_time(start), to_model_time(end));

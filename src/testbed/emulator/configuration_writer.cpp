@@ -66,16 +66,26 @@ toml::table encode_settings(const NodeSettings& settings) {
   return root;
 }
 
+toml::table encode_interval(const PathInterval& interval) {
+  const LinkConditions& conditions = interval.conditions;
+  toml::table entry{{"start", interval.start_s},
+                    {"end", interval.end_s},
+                    {"rate_mbps", conditions.rate.to_megabits_per_second()},
+                    {"delay_ms", to_milliseconds(conditions.delay)},
+                    {"loss", conditions.loss},
+                    {"burst_ms", to_milliseconds(conditions.mean_fade)},
+                    {"corrupt", conditions.corruption}};
+  if (conditions.queue_duration) entry.insert("queue_ms", to_milliseconds(*conditions.queue_duration));
+  return entry;
+}
+
+/// A key that an earlier release lacks appears only if the scenario needs it, for the sake of --node-executable.
 toml::table encode_link(const Deployment& deployment, const PortLink& link) {
-  const LinkConditions& conditions = link.conditions;
   toml::table entry = link.via_port ? toml::table{{"via_port", *link.via_port}}
-                                    : toml::table{{"start", link.start_s},
-                                                  {"end", link.end_s},
-                                                  {"rate_mbps", conditions.rate.to_megabits_per_second()},
-                                                  {"delay_ms", to_milliseconds(conditions.delay)},
-                                                  {"loss", conditions.loss},
-                                                  {"burst_ms", to_milliseconds(conditions.mean_fade)},
-                                                  {"corrupt", conditions.corruption}};
+                                    : encode_interval({link.start_s, link.end_s, link.conditions});
+  toml::array path;
+  for (const PathInterval& interval : link.path_intervals) path.push_back(encode_interval(interval));
+  if (!path.empty()) entry.insert("path", std::move(path));
   entry.insert("port", link.port);
   entry.insert("peer", deployment.addresses[link.peer.node]);
   entry.insert("peer_port", link.peer.terminal);

@@ -72,7 +72,11 @@ std::string compute_scenario_fingerprint(const Scenario& scenario) {
   add_values(scenario.seed, scenario.duration_s, scenario.drain_s, scenario.must_drain, scenario.mtu,
              scenario.spool_bytes, scenario.relay_buffer_bytes, scenario.backhaul_rate.to_bytes_per_second(),
              scenario.backhaul_delay.count());
-  for (const auto& [name, role, domain] : scenario.nodes) add_values(name, to_string(role), domain);
+  for (const auto& [name, role, domain, region] : scenario.nodes) add_values(name, to_string(role), domain + region);
+  for (const auto& [end_a, end_b, rate, delay, queue_duration, loss, start_s, end_s] : scenario.backhaul_rules) {
+    add_values(end_a, end_b, rate.value_or(Rate()).to_bytes_per_second(), delay.value_or(-1s).count(),
+               queue_duration.value_or(-1s).count(), loss.value_or(-1), start_s.value_or(0), end_s.value_or(INFINITY));
+  }
   for (const ScenarioLink& link : scenario.links) {
     add_values(link.start_s, link.end_s, link.a.node, link.a.terminal, link.b.node, link.b.terminal,
                link.conditions.rate.to_bytes_per_second(), link.reverse_rate.value_or(Rate()).to_bytes_per_second(),

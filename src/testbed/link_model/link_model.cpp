@@ -8,6 +8,7 @@ namespace {
 
 constexpr Duration kQueueDuration = 50ms;
 constexpr double kMinQueueBytes = 128 << 10;
+constexpr double kMinStatedQueueBytes = 16 << 10;
 
 }  // namespace
 
@@ -28,7 +29,8 @@ PacketTransit LinkModel::send_packet(std::size_t size_bytes, TimePoint now) {
 
   const TimePoint departure = compute_departure(std::max(now, busy_until_), static_cast<double>(size_bytes));
   const double queue_bytes =
-      std::max(kMinQueueBytes, conditions.rate.to_bytes_per_second() * to_seconds(kQueueDuration));
+      std::max(conditions.queue_duration ? kMinStatedQueueBytes : kMinQueueBytes,
+               conditions.rate.to_bytes_per_second() * to_seconds(conditions.queue_duration.value_or(kQueueDuration)));
   if (departure > compute_departure(now, queue_bytes)) return {PacketOutcome::QueueFull};
   busy_until_ = departure;
 

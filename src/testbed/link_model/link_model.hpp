@@ -13,7 +13,7 @@
 namespace crossflow {
 
 struct LinkConditions {
-  Rate rate;  ///< Of UDP payload; positive. The queue holds 50 ms of it, and at least 128 KiB.
+  Rate rate;  ///< Of UDP payload; positive.
   Duration delay{};
   double loss = 0;         ///< Mean packet loss. 1 is an outage of this direction only.
   Duration mean_fade{};    ///< Mean length of a Gilbert-Elliott fade; zero selects independent loss.
@@ -21,6 +21,8 @@ struct LinkConditions {
   double duplication = 0;  ///< Probability that a second copy arrives, up to `max_extra_delay` after the first.
   double reordering = 0;   ///< Probability that a packet is delayed by up to `max_extra_delay`.
   Duration max_extra_delay{};
+  /// The queue holds this much of the rate, and at least 16 KiB. nullopt selects 50 ms, and at least 128 KiB.
+  std::optional<Duration> queue_duration;
 };
 
 /// Consecutive intervals with one `destination` and no gap are one link whose conditions change.
@@ -55,6 +57,11 @@ class LinkModel {
 
   /// `now` must not decrease between calls.
   PacketTransit send_packet(std::size_t size_bytes, TimePoint now);
+  /// Sends a packet that has passed another model, unless that has dropped it. That model must neither reorder,
+  /// duplicate nor corrupt.
+  PacketTransit forward_packet(std::size_t size_bytes, const PacketTransit& transit) {
+    return transit.outcome == PacketOutcome::Delivered ? send_packet(size_bytes, transit.arrival) : transit;
+  }
   /// Flips 1 to 8 bits of one byte.
   void corrupt_packet(MutableByteView packet);
 

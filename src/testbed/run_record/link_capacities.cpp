@@ -3,7 +3,10 @@
 namespace crossflow {
 
 LinkCapacities::LinkCapacities(const Scenario& scenario)
-    : scenario_(scenario), links_(scenario.nodes.size()), outages_(scenario.nodes.size()) {
+    : scenario_(scenario),
+      links_(scenario.nodes.size()),
+      outages_(scenario.nodes.size()),
+      backhaul_paths_(list_backhaul_paths(scenario)) {
   std::vector<const ScenarioLink*> ordered_links;
   for (const ScenarioLink& link : scenario.links) ordered_links.push_back(&link);
   std::ranges::sort(ordered_links, {}, &ScenarioLink::start_s);
@@ -18,6 +21,10 @@ LinkCapacities::LinkCapacities(const Scenario& scenario)
     if (!is_outage(fault.action)) continue;
     outages_[fault.node].push_back(&fault);
     transitions_s_.insert(transitions_s_.end(), {fault.at_s, fault.get_end_s()});
+  }
+  for (const BackhaulPath& path : backhaul_paths_) {
+    for (const PathInterval& interval : std::span(path.intervals).subspan(1))
+      transitions_s_.push_back(interval.start_s);
   }
   std::ranges::sort(transitions_s_);
   transitions_s_.erase(std::ranges::unique(transitions_s_).begin(), transitions_s_.end());
@@ -59,6 +66,18 @@ std::vector<LinkOverlap> LinkCapacities::find_links(LinkEnd sender, double start
   return overlaps;
 }
 
+std::vector<double> LinkCapacities::sum_path_capacities(double start_s, double end_s) const {
+  std::vector<double> capacities(scenario_.nodes.size());
+  for (const BackhaulPath& path : backhaul_paths_) {
+    for (const auto& [from_s, to_s, conditions] : path.intervals) {
+      const double fraction = std::max(0.0, std::min(end_s, to_s) - std::max(start_s, from_s)) / (end_s - start_s);
+      if (get_outage_s(path.ground_node, start_s, end_s) < end_s - start_s)
+        capacities[path.node] += fraction * conditions.rate.to_bytes_per_second() * (1 - conditions.loss);
+    }
+  }
+  return capacities;
+}
+
 CapacityGraph LinkCapacities::build_graph(double start_s, double end_s) const {
   const std::size_t node_count = scenario_.nodes.size();
   const double duration_s = end_s - start_s;
@@ -78,7 +97,11 @@ CapacityGraph LinkCapacities::build_graph(double start_s, double end_s) const {
       }
     }
   }
-  for (double& capacity : graph.ground_capacities) capacity = std::min(capacity, backhaul_capacity) * ground_uptime;
+  const std::vector<double> path_capacities = sum_path_capacities(start_s, end_s);
+  for (NodeIndex node = 0; node < node_count; ++node) {
+    double& capacity = graph.ground_capacities[node];
+    capacity = std::min({capacity, backhaul_capacity, path_capacities[node]}) * ground_uptime;
+  }
   return graph;
 }
 

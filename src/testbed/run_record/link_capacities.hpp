@@ -3,7 +3,7 @@
 
 #include <span>
 
-#include "testbed/scenario/scenario.hpp"
+#include "testbed/scenario/backhaul_paths.hpp"
 
 namespace crossflow {
 
@@ -14,7 +14,8 @@ struct CapacityGraph {
     double capacity;
   };
   std::vector<std::vector<Arc>> arcs;  ///< From each satellite to satellites and stations.
-  /// What each station can forward: the lower of its backhaul and its downlinks, and zero while no ground node is up.
+  /// What each station can forward: the lowest of its uplink, its paths and its downlinks, and zero while no ground
+  /// node is up.
   std::vector<double> ground_capacities;
 };
 
@@ -46,10 +47,13 @@ class LinkCapacities {
 
  private:
   [[nodiscard]] double get_outage_s(NodeIndex node, double start_s, double end_s) const;
+  /// Returns the sum of each station's paths, indexed by NodeIndex.
+  [[nodiscard]] std::vector<double> sum_path_capacities(double start_s, double end_s) const;
 
   const Scenario& scenario_;
   std::vector<std::vector<std::vector<const ScenarioLink*>>> links_;  // By node and terminal, ordered by time.
   std::vector<std::vector<const ScenarioFault*>> outages_;            // By node.
+  std::vector<BackhaulPath> backhaul_paths_;
   std::vector<double> transitions_s_;
 };
 

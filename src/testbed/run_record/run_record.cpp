@@ -94,7 +94,7 @@ CsvWriter format_staging(const RunRecord& record) {
 
 CsvWriter format_nodes(const RunRecord& record) {
   CsvWriter table{"node", "role", "domain"};
-  for (const auto& [name, role, domain] : record.scenario.nodes) table.add_row(name, to_string(role), domain);
+  for (const auto& [name, role, domain, region] : record.scenario.nodes) table.add_row(name, to_string(role), domain);
   return table;
 }
 

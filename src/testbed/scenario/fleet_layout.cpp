@@ -7,7 +7,6 @@
 namespace crossflow {
 namespace {
 
-constexpr double kBackhaulEndSeconds = 1e9;
 constexpr PortSettings kUnusedPort{1_mbps, 1_mbps};
 
 /// A row of links.csv as one of its two ends sees it.
@@ -142,24 +141,55 @@ NodeSettings derive_common_settings(const Scenario& scenario, const ProtocolOpti
   return settings;
 }
 
+void append_backhaul_links(const Scenario& scenario, const std::vector<DirectedLinks>& node_links,
+                           std::vector<std::vector<PortLink>>& port_links) {
+  const std::vector<BackhaulPath> paths = list_backhaul_paths(scenario);
+  std::vector<PortIndex> port_counts;
+  std::ranges::transform(node_links, std::back_inserter(port_counts), count_terminals);
+  std::set<NodeIndex> nodes_with_rules;
+  for (const BackhaulPath& path : paths) {
+    if (path.has_rule) nodes_with_rules.insert(path.node);
+  }
+  for (const BackhaulPath& path : paths) {
+    const LinkEnd first{path.node, port_counts[path.node]++};
+    const LinkEnd second{path.ground_node, port_counts[path.ground_node]++};
+    const bool is_station = scenario.nodes[first.node].role == Role::Station;
+    for (const auto& [start_s, end_s, conditions] : path.intervals) {
+      port_links[second.node].push_back({second.terminal, first, start_s, end_s, conditions});
+      if (!is_station) port_links[first.node].push_back({first.terminal, second, start_s, end_s, conditions});
+    }
+    if (!is_station) continue;
+    PortLink& uplink = port_links[first.node].emplace_back(
+        PortLink{first.terminal, second, -kWarmUpSeconds, path.intervals.back().end_s, {scenario.backhaul_rate}});
+    if (const PortIndex shared_port = count_terminals(node_links[first.node]); first.terminal != shared_port)
+      uplink.via_port = shared_port;
+    if (nodes_with_rules.contains(first.node)) {
+      uplink.path_intervals = path.intervals;
+    } else {
+      uplink.conditions.delay = scenario.backhaul_delay;
+    }
+  }
+}
+
 }  // namespace
 
 std::vector<NodeSettings> derive_node_settings(const Scenario& scenario, const ProtocolOptions& options,
                                                WallTime time_origin) {
   const std::vector<DirectedLinks> node_links = group_links_by_node(scenario);
-  const std::size_t station_count = scenario.list_nodes(Role::Station).size();
-  const std::size_t ground_node_count = scenario.list_nodes(Role::Ground).size();
+  std::vector<std::size_t> path_counts(scenario.nodes.size());
+  for (const BackhaulPath& path : list_backhaul_paths(scenario)) {
+    for (const NodeIndex node : {path.node, path.ground_node}) ++path_counts[node];
+  }
   std::vector node_settings(scenario.nodes.size(), derive_common_settings(scenario, options));
   for (NodeIndex node = 0; node < scenario.nodes.size(); ++node) {
     NodeSettings& settings = node_settings[node];
     settings.ports = derive_terminals(node_links[node]);
     settings.contacts = derive_contacts(scenario, node_links[node], time_origin);
-    if (const Role role = scenario.nodes[node].role; role == Role::Satellite) {
+    if (scenario.nodes[node].role == Role::Satellite) {
       settings.domain = scenario.nodes[node].domain;
       settings.transmit_start = time_origin;
     } else {
-      settings.ports.insert(settings.ports.end(), role == Role::Station ? ground_node_count : station_count,
-                            {scenario.backhaul_rate, scenario.backhaul_rate});
+      settings.ports.insert(settings.ports.end(), path_counts[node], {scenario.backhaul_rate, scenario.backhaul_rate});
     }
     if (settings.ports.empty()) settings.ports.push_back(kUnusedPort);
   }
@@ -188,19 +218,7 @@ std::vector<std::vector<PortLink>> derive_port_links(const Scenario& scenario) {
       port_links[node].back().conditions.rate = link.actual_rate;
     }
   }
-  const std::vector<NodeIndex> stations = scenario.list_nodes(Role::Station);
-  const std::vector<NodeIndex> ground_nodes = scenario.list_nodes(Role::Ground);
-  const LinkConditions backhaul{.rate = scenario.backhaul_rate, .delay = scenario.backhaul_delay};
-  for (PortIndex station_index = 0; station_index < stations.size(); ++station_index) {
-    const PortIndex first_port = count_terminals(node_links[stations[station_index]]);
-    for (PortIndex ground_index = 0; ground_index < ground_nodes.size(); ++ground_index) {
-      const LinkEnd station{stations[station_index], first_port + ground_index};
-      const LinkEnd ground{ground_nodes[ground_index], station_index};
-      port_links[station.node].push_back({station.terminal, ground, -kWarmUpSeconds, kBackhaulEndSeconds, backhaul,
-                                          ground_index > 0 ? std::optional(first_port) : std::nullopt});
-      port_links[ground.node].push_back({ground.terminal, station, -kWarmUpSeconds, kBackhaulEndSeconds, backhaul});
-    }
-  }
+  append_backhaul_links(scenario, node_links, port_links);
   return port_links;
 }
 

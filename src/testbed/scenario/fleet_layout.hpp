@@ -1,14 +1,14 @@
 // Maps a scenario to the ports and settings of its nodes.
 //
-// A node's first ports are its terminals, up to the highest that links.csv uses. A station then has one port per ground
-// node, and a ground node one per station, in the order of Scenario::nodes.
+// A node's first ports are its terminals, up to the highest that links.csv uses. A station or a ground node then has
+// one port for each of its backhaul paths, with the peers in the order of Scenario::nodes.
 #pragma once
 
 #include <set>
 #include <string>
 
 #include "node/common/node_settings.hpp"
-#include "testbed/scenario/scenario.hpp"
+#include "testbed/scenario/backhaul_paths.hpp"
 
 namespace crossflow {
 
@@ -40,6 +40,8 @@ struct PortLink {
   LinkConditions conditions;
   /// Set on a station's backhaul ports after the first, which share the queue and rate of that port.
   std::optional<PortIndex> via_port;
+  /// If not empty, a station's packets pass these conditions after those of the shared port.
+  std::vector<PathInterval> path_intervals;
 };
 
 /// Returns each node's links, the backhaul included, ordered by port and start time. Faults are not applied.

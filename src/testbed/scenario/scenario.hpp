@@ -28,6 +28,7 @@ struct ScenarioNode {
   std::string name;
   Role role = Role::Satellite;
   std::string domain;
+  std::string region;  ///< Of a station or a ground node; may be empty.
 };
 
 struct LinkEnd {
@@ -50,6 +51,19 @@ struct ScenarioLink {
   std::optional<double> planned_start_s;
   std::optional<double> planned_end_s;
   std::optional<Rate> planned_rate;
+};
+
+/// One row of backhauls.csv. Its values replace those of earlier rows. A row that names a station or two ground nodes
+/// also adds the paths that it describes.
+struct BackhaulRule {
+  std::string end_a;  ///< The name of a node or a region, as is `end_b`. Their order has no meaning.
+  std::string end_b;
+  std::optional<Rate> rate;
+  std::optional<Duration> delay;
+  std::optional<Duration> queue_duration;
+  std::optional<double> loss;
+  std::optional<double> start_s;
+  std::optional<double> end_s;
 };
 
 struct ScenarioTransfer {
@@ -120,8 +134,9 @@ struct Scenario {
   std::optional<StorageSpeed> spool_speed;
   std::optional<StorageSpeed> store_speed;
 
-  std::vector<ScenarioNode> nodes;  ///< The rows of nodes.csv, then the ground nodes.
+  std::vector<ScenarioNode> nodes;  ///< The ground nodes are last.
   std::vector<ScenarioLink> links;
+  std::vector<BackhaulRule> backhaul_rules;
   FleetPolicy policy;
   std::vector<ScenarioTransfer> transfers;  ///< A row that starts after `duration_s` is never submitted.
   std::vector<ScenarioFault> faults;

@@ -14,6 +14,7 @@ namespace {
 
 constexpr double kMaxTimeSeconds = 1e9;
 constexpr double kMaxDelayMilliseconds = 1e7;
+constexpr std::size_t kDefaultGroundNodeCount = 3;
 constexpr double kMinWeight = 1e-6;
 constexpr double kMaxWeight = 1e6;
 constexpr std::uint64_t kMaxSizeBytes = std::uint64_t{1} << 53;
@@ -22,9 +23,12 @@ constexpr std::uint64_t kMinRelayBufferBytes = 64 << 10;
 constexpr Rate kReverseRateFloor = 0.25_mbps;
 constexpr std::uint64_t kRelayBufferFloorBytes = 4 << 20;
 
-Duration get_milliseconds(CsvRow& row, std::string_view column) {
-  return from_seconds(row.get_number(column, 0, kMaxDelayMilliseconds).value_or(0) / 1000);
+std::optional<Duration> find_milliseconds(CsvRow& row, std::string_view column) {
+  const std::optional<double> milliseconds = row.get_number(column, 0, kMaxDelayMilliseconds);
+  return milliseconds ? std::optional(from_seconds(*milliseconds / 1000)) : std::nullopt;
 }
+
+Duration get_milliseconds(CsvRow& row, std::string_view column) { return find_milliseconds(row, column).value_or(0s); }
 
 std::optional<double> get_seconds(CsvRow& row, std::string_view column) {
   return row.get_number(column, -kMaxTimeSeconds, kMaxTimeSeconds);
@@ -53,7 +57,7 @@ class ScenarioReader {
   Result<Scenario> read_files() && {
     RETURN_IF_ERROR(ConfigurationTable::read_file(directory_ / "scenario.toml",
                                                   [this](ConfigurationTable& table) { read_settings(table); }));
-    RETURN_IF_ERROR(read_rows("nodes.csv", {{"node", "role"}, {"domain"}}, &ScenarioReader::read_node));
+    RETURN_IF_ERROR(read_rows("nodes.csv", {{"node", "role"}, {"domain", "region"}}, &ScenarioReader::read_node));
     RETURN_IF_ERROR(add_ground_nodes());
     RETURN_IF_ERROR(read_rows(
         "links.csv",
@@ -65,6 +69,11 @@ class ScenarioReader {
     RETURN_IF_ERROR(read_rows("transfers.csv",
                               {{"start_s", "node", "tenant", "size_bytes"}, {"priority", "duplicate_of"}},
                               &ScenarioReader::read_transfer));
+    if (has_file("backhauls.csv")) {
+      RETURN_IF_ERROR(read_rows(
+          "backhauls.csv", {{"node_a", "node_b"}, {"rate_mbps", "delay_ms", "queue_ms", "loss", "start_s", "end_s"}},
+          &ScenarioReader::read_backhaul_rule));
+    }
     if (has_file("stores.csv")) RETURN_IF_ERROR(read_stores());
     if (has_file("faults.csv")) {
       RETURN_IF_ERROR(read_rows(
@@ -134,7 +143,7 @@ class ScenarioReader {
     const std::uint64_t buffer_bytes = table.get_integer("relay_buffer_bytes", kMinRelayBufferBytes, kMaxSizeBytes)
                                            .value_or(defaults.relay_buffer_bytes);
     scenario_.relay_buffer_bytes = std::max(scale_size(buffer_bytes), std::min(buffer_bytes, kRelayBufferFloorBytes));
-    ground_node_count_ = table.get_integer("ground_nodes", 1, kMaxGroundNodes).value_or(ground_node_count_);
+    ground_node_count_ = table.get_integer("ground_nodes", 1, kMaxGroundNodes);
     scenario_.backhaul_delay =
         table.get_duration("backhaul_delay_ms", 1ms, 0, kMaxDelayMilliseconds).value_or(defaults.backhaul_delay);
     scenario_.backhaul_rate = table.get_rate("backhaul_rate_mbps").value_or(defaults.backhaul_rate) * overrides_.scale;
@@ -153,9 +162,14 @@ class ScenarioReader {
   void read_node(CsvRow& row) {
     ScenarioNode node{std::string(row.get_text("node")), row.get_parsed("role", parse_role).value_or(Role::Station)};
     check_cell(row, "node", check_subject_name(node.name));
+    if (node.role != Role::Satellite) node.region = row.get_text("region");
     if (node.role == Role::Ground) {
-      row.reject_cell("role", "expected satellite or station; ground_nodes in scenario.toml adds the ground nodes");
-    } else if (node.role == Role::Satellite) {
+      if (ground_nodes_.size() == ground_node_count_.value_or(kMaxGroundNodes))
+        row.reject_cell("role", fmt::format("the limit of ground_nodes is {}", ground_nodes_.size()));
+      ground_nodes_.push_back(std::move(node));
+      return;
+    }
+    if (node.role == Role::Satellite) {
       node.domain = row.get_text("domain").empty() ? "default" : row.get_text("domain");
       if (!validate_tenant_name(node.domain)) {
         row.reject_cell("domain", fmt::format("expected up to {} bytes of UTF-8 without slashes or control characters",
@@ -173,12 +187,33 @@ class ScenarioReader {
   Result<> add_ground_nodes() {
     const std::string path = directory_ / "nodes.csv";
     if (domains_.empty()) return make_error(ErrorCode::InvalidArgument, "{}: at least one satellite is required", path);
-    for (std::size_t index = 0; index < ground_node_count_; ++index) {
-      const std::string name = fmt::format("ground-{}", index);
-      if (add_node({name, Role::Ground})) continue;
-      return make_error(ErrorCode::InvalidArgument, R"({}: the name "{}" is reserved for a ground node)", path, name);
+    const std::size_t count = ground_node_count_.value_or(ground_nodes_.empty() ? kDefaultGroundNodeCount : 0);
+    while (ground_nodes_.size() < count)
+      ground_nodes_.push_back({fmt::format("ground-{}", ground_nodes_.size()), Role::Ground});
+    for (const ScenarioNode& node : ground_nodes_) {
+      if (add_node(node)) continue;
+      return make_error(ErrorCode::InvalidArgument, R"({}: the name "{}" is reserved for a ground node)", path,
+                        node.name);
     }
     return {};
+  }
+
+  void read_backhaul_rule(CsvRow& row) {
+    for (const std::string_view column : {"node_a", "node_b"}) {
+      const auto is_named = [name = row.get_text(column)](const ScenarioNode& node) {
+        return node.role != Role::Satellite && (node.name == name || node.region == name);
+      };
+      if (std::ranges::none_of(scenario_.nodes, is_named))
+        row.reject_cell(column, fmt::format(R"("{:.80}" is no station, ground node or region)", row.get_text(column)));
+    }
+    const BackhaulRule& rule = scenario_.backhaul_rules.emplace_back(
+        BackhaulRule{std::string(row.get_text("node_a")), std::string(row.get_text("node_b")),
+                     get_rate(row, "rate_mbps"), find_milliseconds(row, "delay_ms"), find_milliseconds(row, "queue_ms"),
+                     row.get_number("loss", 0, 1), get_seconds(row, "start_s"), get_seconds(row, "end_s")});
+    if (rule.start_s && rule.end_s && *rule.end_s < *rule.start_s)
+      row.reject_cell("end_s", fmt::format("{} is before start_s {}", *rule.end_s, *rule.start_s));
+    if (scenario_.backhaul_rules.size() > kMaxBackhaulRules)
+      row.reject_cell("node_a", fmt::format("the limit is {} rows", kMaxBackhaulRules));
   }
 
   void read_link(CsvRow& row) {
@@ -323,7 +358,8 @@ class ScenarioReader {
   Scenario scenario_;
   StatedSpeed stated_spool_speed_;
   StatedSpeed stated_store_speed_;
-  std::size_t ground_node_count_ = 3;
+  std::optional<std::size_t> ground_node_count_;
+  std::vector<ScenarioNode> ground_nodes_;
   std::size_t station_count_ = 0;
   std::map<std::string, NodeIndex, std::less<>> node_indices_;
   std::set<std::string> domains_;

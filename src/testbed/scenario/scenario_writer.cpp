@@ -43,10 +43,19 @@ std::string format_settings(const Scenario& scenario) {
 }
 
 std::string format_nodes(const Scenario& scenario) {
-  CsvWriter table{"node", "role", "domain"};
-  for (const ScenarioNode& node : scenario.nodes) {
-    if (node.role != Role::Ground) table.add_row(node.name, to_string(node.role), node.domain);
-  }
+  CsvWriter table{"node", "role", "domain", "region"};
+  for (const auto& [name, role, domain, region] : scenario.nodes) table.add_row(name, to_string(role), domain, region);
+  return table.get_text();
+}
+
+std::string format_backhauls(const Scenario& scenario) {
+  const auto format_duration = [](std::optional<Duration> duration) {
+    return duration ? std::optional(to_milliseconds(*duration)) : std::nullopt;
+  };
+  CsvWriter table{"node_a", "node_b", "rate_mbps", "delay_ms", "queue_ms", "loss", "start_s", "end_s"};
+  for (const auto& [end_a, end_b, rate, delay, queue_duration, loss, start_s, end_s] : scenario.backhaul_rules)
+    table.add_row(end_a, end_b, to_mbps(rate), format_duration(delay), format_duration(queue_duration), loss, start_s,
+                  end_s);
   return table.get_text();
 }
 
@@ -118,7 +127,7 @@ Result<> write_scenario(const Scenario& scenario, const std::filesystem::path& d
   constexpr std::pair<std::string_view, std::string (*)(const Scenario&)> kFiles[] = {
       {"scenario.toml", format_settings}, {"nodes.csv", format_nodes},         {"links.csv", format_links},
       {"tenants.csv", format_tenants},    {"transfers.csv", format_transfers}, {"faults.csv", format_faults},
-      {"stores.csv", format_stores}};
+      {"stores.csv", format_stores},      {"backhauls.csv", format_backhauls}};
   for (const auto& [name, format_file] : kFiles)
     RETURN_IF_ERROR(write_text_file(directory / name, format_file(scenario)));
   return {};

@@ -35,6 +35,8 @@ NetworkInterface::NetworkInterface(std::vector<SimulatedPort> ports, std::uint64
     const auto destination = port.shared_port ? std::optional(port.intervals.at(0).destination) : std::nullopt;
     ports_.push_back({LinkModel(std::move(port.intervals), derive_seed(seed, index)), port.shared_port.value_or(index),
                       destination});
+    if (!port.path_intervals.empty())
+      ports_.back().path_model = std::make_unique<LinkModel>(std::move(port.path_intervals), derive_seed(~seed, index));
   }
 }
 
@@ -111,8 +113,9 @@ void NetworkInterface::send_pending_datagram() {
   Port& port = ports_[port_index];
   ++counters_.sent_datagrams;
   counters_.sent_bytes += wire_bytes;
-  const PacketTransit delivery = is_isolated_ ? PacketTransit{.outcome = PacketOutcome::Lost}
-                                              : ports_[port.model_port].model.send_packet(wire_bytes, send_time_);
+  PacketTransit delivery = is_isolated_ ? PacketTransit{.outcome = PacketOutcome::Lost}
+                                        : ports_[port.model_port].model.send_packet(wire_bytes, send_time_);
+  if (port.path_model) delivery = port.path_model->forward_packet(wire_bytes, delivery);
   if (delivery.outcome == PacketOutcome::LinkDown) link_down_bytes_ += wire_bytes;
   impairments_.lost_packets += delivery.outcome == PacketOutcome::Lost;
   if (delivery.outcome != PacketOutcome::Delivered) return;

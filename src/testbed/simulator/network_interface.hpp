@@ -26,6 +26,8 @@ struct SimulatedPort {
   /// If set, the port shares the rate and the queue of that port, and always sends to the destination of its own first
   /// interval.
   std::optional<PortIndex> shared_port;
+  /// If not empty, the packets then pass a model of these intervals.
+  std::vector<LinkInterval> path_intervals;
 };
 
 /// The surviving packets that one port sent in one step, in the order of their arrival.
@@ -99,6 +101,7 @@ class NetworkInterface final : private DatagramSink {
     LinkModel model;
     PortIndex model_port;
     std::optional<std::uint64_t> fixed_destination;
+    std::unique_ptr<LinkModel> path_model;
     std::unique_ptr<PacketBurst> open_burst;
     TimePoint last_arrival = TimePoint::min();
   };

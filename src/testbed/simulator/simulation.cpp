@@ -14,6 +14,10 @@ std::vector<SimulatedPort> make_ports(std::size_t port_count, std::span<const Po
     ports[link.port].intervals.push_back(
         {to_virtual_time(link.start_s), to_virtual_time(link.end_s), peer.to_destination(), link.conditions});
     ports[link.port].shared_port = link.via_port;
+    for (const auto& [start_s, end_s, conditions] : link.path_intervals) {
+      ports[link.port].path_intervals.push_back(
+          {to_virtual_time(start_s), to_virtual_time(end_s), peer.to_destination(), conditions});
+    }
   }
   return ports;
 }

@@ -109,5 +109,12 @@ TEST(LinkModelTest, CorruptionAlwaysChangesThePacket) {
   }
 }
 
+TEST(LinkModelTest, StatedQueueBoundsTheBacklog) {
+  LinkModel model({{TimePoint(), TimePoint::max(), 0, {.rate = 8_mbps, .queue_duration = 20ms}}}, /*seed=*/1);
+  int packet_count = 0;
+  while (model.send_packet(1000, TimePoint()).outcome == PacketOutcome::Delivered) ++packet_count;
+  EXPECT_NEAR(packet_count, 20, 1);
+}
+
 }  // namespace
 }  // namespace crossflow

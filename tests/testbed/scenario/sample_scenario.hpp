@@ -17,11 +17,12 @@ struct SampleScenario {
   std::string transfers = "0,far,a,1000\n";
   std::string faults;
   std::string stores;
+  std::string backhauls;
 
   [[nodiscard]] Result<Scenario> read_files(const ScenarioOverrides& overrides = {}) const {
     const std::pair<const char*, std::string> files[] = {
         {"scenario.toml", settings},
-        {"nodes.csv", "node,role,domain\n" + nodes},
+        {"nodes.csv", "node,role,domain,region\n" + nodes},
         {"links.csv",
          "start_s,end_s,node_a,terminal_a,node_b,terminal_b,rate_mbps,reverse_rate_mbps,delay_ms,loss,"
          "planned_start_s,planned_end_s,planned_rate_mbps\n" +
@@ -29,6 +30,7 @@ struct SampleScenario {
         {"tenants.csv", "tenant,weight,min_rate_mbps,domain\n" + tenants},
         {"transfers.csv", "start_s,node,tenant,size_bytes,priority,duplicate_of\n" + transfers},
         {"faults.csv", "at_s,node,action,duration_s,rate_mbps,sync_ms,receive_rate_mbps\n" + faults},
+        {"backhauls.csv", "node_a,node_b,rate_mbps,delay_ms,queue_ms,loss,start_s,end_s\n" + backhauls},
         {"stores.csv", "store,rate_mbps,sync_ms\n" + stores}};
     const TemporaryDirectory directory;
     for (const auto& [name, text] : files) RETURN_IF_ERROR(write_text_file(directory.get_path() + '/' + name, text));

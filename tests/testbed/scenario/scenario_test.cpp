@@ -79,6 +79,9 @@ TEST(ScenarioReaderTest, ErrorsNameTheCause) {
       {{.nodes = "x,satellite,d\nx,station"}, R"(nodes.csv: row 3: column node: "x" occurs twice)"},
       {{.nodes = "../x,satellite,d"}, "nodes.csv: row 2: column node"},
       {{.nodes = "ground-1,satellite,d"}, "reserved for a ground node"},
+      {{.nodes = "x,satellite\na,ground\nb,ground\nc,ground"}, "row 5: column role: the limit of ground_nodes is 2"},
+      {{.backhauls = "gs,near"}, R"(column node_b: "near" is no station, ground node or region)"},
+      {{.backhauls = "gs,ground-0,,,,,9,5"}, "backhauls.csv: row 2: column end_s"},
       {{.stores = "gs"}, "already the name of a node or a store"},
       {{.stores = "east,0"}, "stores.csv: row 2: column rate_mbps"},
       {{.faults = "1,gs,slow,5"}, "slow needs rate_mbps"},
@@ -135,6 +138,26 @@ TEST(FleetLayoutTest, EveryLinkHasItsReverseAndStationsShareTheirBackhaul) {
   }
   ASSERT_EQ(links[2].size(), 3);
   EXPECT_EQ(links[2][2].via_port, links[2][1].port);
+}
+
+TEST(FleetLayoutTest, RegionsAndRowsDecideTheBackhaulPaths) {
+  const SampleScenario sample{
+      .settings = "duration_s = 100",
+      .nodes = "e,ground,,east\nw,ground,,west\nfar,satellite\nnear,satellite\ngs,station,,east\ngs2,station,,west",
+      .backhauls = "west,east,,80\ne,gs2,4\ne,w\neast,gs2,2,,5,,10,20"};
+  const TemporaryDirectory directory;
+  ASSERT_TRUE(write_scenario(load_scenario(sample), directory.get_path()));
+  const Scenario scenario = require_value(read_scenario(directory.get_path()));
+  std::vector<std::string> paths;
+  for (const BackhaulPath& path : list_backhaul_paths(scenario)) {
+    std::string& text =
+        paths.emplace_back(scenario.nodes[path.node].name + '-' + scenario.nodes[path.ground_node].name);
+    for (const auto& [start_s, end_s, conditions] : path.intervals)
+      text += fmt::format(" {}:{}/{}", start_s, conditions.rate.to_megabits_per_second(), conditions.delay / 1ms);
+  }
+  EXPECT_THAT(paths,
+              ElementsAre("gs-e -5:10000/20", "gs2-e -5:4/80 10:2/80 20:4/80", "gs2-w -5:10000/20", "e-w -5:10000/80"));
+  EXPECT_EQ(derive_node_settings(scenario, {}, WallTime())[4].ports.size(), 3);
 }
 
 TEST(FleetLayoutTest, FastLinksShortenThePollInterval) {
