@@ -24,9 +24,11 @@ FLIGHT_LAYERS = [
 GROUND_LAYERS = [
     "fleet/authority fleet/contact_plan fleet/pages/common ground/database ground/s3",
     "ground/store",
-    "ground/ledger/release_protocol",
+    "ground/destinations ground/ledger/release_protocol",
     "ground/ledger/store_backends",
     "ground/ledger/rollback_detection",
+    "ground/queries",
+    "ground/delivery",
     "fleet/inventory fleet/operations fleet/publishing ground/releases transfer/ground",
     "node/ground fleet/pages/operations",
     "cli/ground ground/service",

@@ -1,33 +1,22 @@
 // The command `releases deliver`.
-#include <sys/stat.h>
-
 #include <atomic>
 #include <filesystem>
-#include <nlohmann/json.hpp>
 #include <thread>
 #include <tuple>
 
-#include "base/core/json_text.hpp"
 #include "base/core/timestamp.hpp"
 #include "base/crypto/secure_random.hpp"
-#include "base/naming/names.hpp"
+#include "ground/delivery/delivery_command.hpp"
+#include "ground/delivery/termination_guard.hpp"
+#include "ground/destinations/mount_check.hpp"
 #include "ground/ledger/store_backends/open_store.hpp"
+#include "ground/queries/time_options.hpp"
 #include "ground/releases/delivery_loop.hpp"
-#include "ground/releases/mount_check.hpp"
 #include "ground/releases/release_selection.hpp"
 #include "ground/releases/store_probes.hpp"
-#include "ground/releases/termination_guard.hpp"
-#include "ground/releases/time_options.hpp"
-#include "ground/releases/webhook.hpp"
-#include "ground/s3/s3_settings.hpp"
 
 namespace crossflow {
 namespace {
-
-/// Below the 90 s after which systemd kills a service.
-constexpr Duration kStopTimeout = 1min;
-/// A run without --follow has no later pass for the events that a webhook's pause holds back.
-constexpr Duration kMaxWebhookWait = 30s;
 
 /// Lets concurrent callers share one check of the store, provided that it starts after their calls.
 struct SharedStoreCheck {
@@ -47,52 +36,26 @@ struct SharedStoreCheck {
   Result<> result;
 };
 
-Result<DeliveryLoopSettings> make_settings(const ReleaseOptions& options, std::size_t& failure_count) {
+Result<DeliveryLoopSettings> make_settings(const ReleaseOptions& options, DeliveryReporter& reporter) {
   DeliveryLoopSettings settings{.repeats_retries = options.should_follow, .retry_offset = draw_secure_seed()};
   ASSIGN_OR_RETURN(settings.product_timeout, parse_age_option("--product-timeout", options.product_timeout));
   if (options.content_retention) {
     ASSIGN_OR_RETURN(settings.content_retention, parse_age_option("--remove-after", *options.content_retention));
   }
-  const auto print_line = [&](const std::string& json, const std::string& text) {
-    std::fputs((options.is_json ? json : text).c_str(), stdout);
-    std::fflush(stdout);
+  settings.report_delivery = std::bind_front(&DeliveryReporter::report_delivery, &reporter);
+  settings.report_product = [&](const Product& product, std::string_view state) {
+    reporter.report_product(product.id, state);
   };
-  settings.report_delivery = [=](const LedgerRecord& record, const std::string& location) {
-    print_line(encode_located_record(record, location),
-               fmt::format("delivered {} to {}\n", record.key.file.file_id, location));
-  };
-  settings.report_product = [&, print_line](const Product& product, std::string_view state) {
-    const nlohmann::json json{{"tenant", *options.tenant}, {"product", product.id}, {"state", state}};
-    print_line(dump_json(json) + "\n", fmt::format("{} product {}\n", state, product.id));
-  };
-  settings.report_failure = [&](const std::string& file_id, const Error& error) {
-    ++failure_count;
-    fmt::print(stderr, "crossflow: warning: cannot deliver {}/{} yet: {}\n", *options.tenant, file_id, error.message);
-  };
-  settings.report_task_failure = [&](std::string_view task_name, const std::string& file_id, const Error& error) {
-    ++failure_count;
-    fmt::print(stderr, "crossflow: warning: cannot finish the {} step of {}/{} yet: {}\n", task_name, *options.tenant,
-               file_id, error.message);
-  };
+  settings.report_failure = std::bind_front(&DeliveryReporter::report_failure, &reporter, "");
+  settings.report_task_failure = std::bind_front(&DeliveryReporter::report_failure, &reporter);
   return settings;
-}
-
-/// A publication that the store has not recorded needs an operator if the tenant takes its file.
-void finish_publications(DeliveryLoop& loop) {
-  const TimePoint deadline = TimePoint::clock::now() + kStopTimeout;
-  for (std::string last_warning; TimePoint::clock::now() < deadline;) {
-    const Result<> result = loop.stop_publications();
-    if (result) return;
-    warn_about_retry(result, last_warning);
-    std::this_thread::sleep_for(ReleaseFeed::kPollInterval);
-  }
 }
 
 Result<> follow_log(DeliveryLoop& loop, MountCheck& mount_check, bool should_follow) {
   for (std::string last_warning;;) {
     const Result<bool> has_more = loop.run_step(TimePoint::clock::now(), WallTime::clock::now());
     if (Result<> result = mount_check.check_detachment(); !result) {
-      finish_publications(loop);
+      finish_publications([&] { return loop.stop_publications(); });
       return result;
     }
     if (has_more == true) continue;
@@ -100,22 +63,6 @@ Result<> follow_log(DeliveryLoop& loop, MountCheck& mount_check, bool should_fol
     warn_about_retry(has_more.map([](bool) {}), last_warning);
     std::this_thread::sleep_for(ReleaseFeed::kPollInterval);
   }
-}
-
-/// That user's service has to finish or discard the copies that root has staged.
-std::optional<uid_t> find_store_owner(const std::string& location) {
-  struct stat status{};
-  if (::stat(fmt::format("{}/{}", location, kStoreStateDirectory).c_str(), &status) != 0) return std::nullopt;
-  return status.st_uid;
-}
-
-Result<std::unique_ptr<Destination>> make_destination(const ReleaseOptions& options, DirectoryCheck check_directory) {
-  if (!options.destination) return nullptr;
-  const std::string& location = *options.destination;
-  if (location.starts_with(kS3Scheme)) return make_s3_destination(location, options.aws_profile);
-  if (!location.empty() && location.find("://") == std::string::npos)
-    return make_directory_destination(location, std::move(check_directory), find_store_owner(options.stores[0]));
-  return make_error(ErrorCode::InvalidArgument, "--to is {:?}, expected a directory or s3://BUCKET[/PREFIX]", location);
 }
 
 /// Returns the start time of the tenant's first run, or --since if it is given and earlier. An age such as 1h would
@@ -145,13 +92,11 @@ bool is_unknown_tenant(DeliveryStore& store, const std::string& tenant,
 }  // namespace
 
 Result<> deliver_releases(const ReleaseOptions& options) {
-  if (!options.tenant || (!options.destination && !options.webhook_url))
-    return make_error(ErrorCode::InvalidArgument, "give --tenant, and --to or --webhook or both");
-  RETURN_IF_ERROR(validate_tenant_name(*options.tenant));
+  RETURN_IF_ERROR(validate_delivery_options(options));
   const std::jthread mount_monitor = start_detached_mount_monitor(
       [](const std::string& reason) { fmt::print(stderr, "crossflow: warning: {}; restarting\n", reason); });
-  std::size_t failure_count = 0;
-  ASSIGN_OR_RETURN(DeliveryLoopSettings settings, make_settings(options, failure_count));
+  DeliveryReporter reporter(options);
+  ASSIGN_OR_RETURN(DeliveryLoopSettings settings, make_settings(options, reporter));
   ReleaseOptions store_options = options;
   store_options.tolerates_failed_stores = options.file_ids.empty();
   StoreProbes probes(options.stores);
@@ -168,21 +113,22 @@ Result<> deliver_releases(const ReleaseOptions& options) {
       std::ignore = records->create_record(fmt::format("{}/{}", kDeliveryRefusalArea, *options.tenant), "");
     return refusal;
   };
-  ASSIGN_OR_RETURN(const auto destination, make_destination(options, check_directory).map_error(record_refusal));
-  // The records and the events are JSON.
-  if (destination) RETURN_IF_ERROR(validate_utf8("--to", destination->get_location()).map_error(record_refusal));
-  std::unique_ptr<Webhook> webhook;
-  if (options.webhook_url) {
-    ASSIGN_OR_RETURN(webhook,
-                     Webhook::open(*options.webhook_url, options.webhook_secret_path).map_error(record_refusal));
-    if (!options.should_follow) webhook->allow_waiting(kMaxWebhookWait);
-  }
+  ASSIGN_OR_RETURN(const auto destination,
+                   open_destination(options, check_directory, options.stores[0]).map_error(record_refusal));
+  ASSIGN_OR_RETURN(const auto webhook, open_webhook(options).map_error(record_refusal));
   std::optional<std::string> start_time;
   if (options.file_ids.empty()) {
     ASSIGN_OR_RETURN(start_time, select_start_time(options, *records));
   }
   DeliveryContext context{*options.tenant, *store, *records, [&] { return check.check_store(); }, destination.get()};
-  mount_check.emplace(context);
+  const std::string mount_key = "delivery-mounts/" + context.tenant;
+  const auto read_mounts = [&]() -> Result<std::string> {
+    RETURN_IF_ERROR(check.check_store());
+    return records->read_record(mount_key).map([](const auto& text) { return text.value_or(""); });
+  };
+  mount_check.emplace(
+      MountRecord{read_mounts, std::bind_front(&StoreBackend::replace_record, records.get(), mount_key),
+                  fmt::format("remove {}/{}/{}", records->get_location(), kStoreStateDirectory, mount_key)});
   // The volume may be unmounted before the first copy. Each copy repeats the check, and reports its error.
   std::error_code error;
   const std::string directory = std::filesystem::canonical(options.destination.value_or(""), error);
@@ -197,7 +143,7 @@ Result<> deliver_releases(const ReleaseOptions& options) {
     return feed;
   };
   DeliveryLoop loop(context, settings);
-  const TerminationGuard guard([&] { finish_publications(loop); });
+  const TerminationGuard guard([&] { finish_publications([&] { return loop.stop_publications(); }); });
   if (options.file_ids.empty()) {
     if (is_unknown_tenant(*store, *options.tenant, probe_store))
       fmt::print(stderr, "crossflow: note: tenant {} has no release log yet; check its spelling\n", *options.tenant);
@@ -205,9 +151,7 @@ Result<> deliver_releases(const ReleaseOptions& options) {
   } else {
     RETURN_IF_ERROR(loop.deliver_named_files(options.file_ids, options.should_repeat));
   }
-  if (failure_count == 0) return {};
-  return make_error(ErrorCode::Io, "the delivery of {} releases is not finished; the next run tries them again",
-                    failure_count);
+  return reporter.get_outcome();
 }
 
 }  // namespace crossflow

@@ -8,7 +8,7 @@
 #include "base/crypto/secure_random.hpp"
 #include "ground/ledger/rollback_detection/store_check.hpp"
 #include "ground/ledger/store_backends/open_store.hpp"
-#include "ground/releases/entitlement_groups.hpp"
+#include "ground/queries/entitlement_groups.hpp"
 
 namespace crossflow {
 namespace {

@@ -1,29 +1,24 @@
 #include <set>
 #include <thread>
 
-#include "base/core/format_units.hpp"
 #include "base/core/posix.hpp"
 #include "base/core/timestamp.hpp"
 #include "ground/ledger/release_protocol/unresolved_markers.hpp"
+#include "ground/queries/time_options.hpp"
 #include "ground/releases/line_sorter.hpp"
 #include "ground/releases/open_log_ends.hpp"
 #include "ground/releases/release_feed.hpp"
 #include "ground/releases/release_selection.hpp"
-#include "ground/releases/time_options.hpp"
 #include "ground/store/batch_results.hpp"
 
 namespace crossflow {
 namespace {
 
-constexpr std::string_view kRowFormat = "{:<27}  {:<12}  {:<32}  {:>9}  {:<10}  {}\n";
 /// A cursor file has this prefix and the start time until it has a position.
 constexpr std::string_view kStartTimePrefix = "since ";
 
 std::string format_release(const DeliveryStore& store, const LedgerRecord& record, bool is_json) {
-  if (is_json) return encode_located_record(record, store.get_location(record));
-  const ReleaseInfo& release = *record.release;
-  return fmt::format(kRowFormat, format_timestamp(release.release_time), record.key.file.tenant,
-                     record.key.file.file_id, format_bytes(release.size), release.satellite, release.name);
+  return format_release(record, store.get_location(record), is_json);
 }
 
 /// Prints the selected releases, oldest first. With --follow, it adds their keys and those of cancelled files to
@@ -142,7 +137,7 @@ Result<> print_release_log(DeliveryStore& store, ReleaseOptions options) {
 
 Result<> list_releases(const ReleaseOptions& options) {
   ASSIGN_OR_RETURN(const auto store, open_selected_store(options));
-  if (!options.is_json) fmt::print(kRowFormat, "RELEASED", "TENANT", "FILE ID", "SIZE", "SATELLITE", "NAME");
+  if (!options.is_json) print_release_header();
   if (options.start_time || options.cursor_path || (options.should_follow && options.file_ids.empty()))
     return print_release_log(*store, options);
   ASSIGN_OR_RETURN(const auto selection, ReleaseSelection::open(options));

@@ -1,18 +1,10 @@
 // Tells a tenant that all files of a product are delivered, or that the others are overdue.
 #pragma once
 
+#include "ground/delivery/products.hpp"
 #include "ground/releases/tenant_delivery.hpp"
 
 namespace crossflow {
-
-struct Product {
-  std::string id;
-  std::size_t file_count = 0;
-
-  auto operator<=>(const Product&) const = default;
-};
-
-std::optional<Product> find_product(const ReleaseInfo& release);
 
 /// Blocking. Each call is idempotent, and returns whether it has announced the product.
 class ProductEvents {

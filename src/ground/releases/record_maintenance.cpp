@@ -4,9 +4,9 @@
 #include "base/crypto/secure_random.hpp"
 #include "ground/ledger/release_protocol/legacy_probe.hpp"
 #include "ground/ledger/store_backends/open_store.hpp"
+#include "ground/queries/time_options.hpp"
 #include "ground/releases/record_compaction.hpp"
 #include "ground/releases/release_selection.hpp"
-#include "ground/releases/time_options.hpp"
 #include "ground/releases/usage_report.hpp"
 #include "ground/s3/s3_settings.hpp"
 

@@ -1,49 +1,9 @@
-// The commands of a tenant on the ground (docs/receiving.md).
+// The commands of docs/receiving.md, for a store that has its own ledger.
 #pragma once
 
-#include <optional>
-#include <string>
-#include <vector>
-
-#include "base/core/error.hpp"
+#include "ground/queries/release_options.hpp"
 
 namespace crossflow {
-
-struct ReleaseOptions {
-  std::vector<std::string> stores;
-  std::optional<std::string> tenant;  ///< nullopt selects every tenant.
-  std::vector<std::string> file_ids;  ///< Empty selects every release.
-  bool is_json = false;
-  bool should_follow = false;
-  bool prints_losses = true;             ///< Names each gap of a release log on standard error.
-  bool tolerates_failed_stores = false;  ///< Only the first store must be available at the start.
-  // As for parse_time_option().
-  std::optional<std::string> start_time;
-  std::optional<std::string> end_time;
-  std::optional<std::string> cursor_path;
-  std::string ca_certificate_path;
-  /// Verifies this manifest and `file_path` instead of a store.
-  std::optional<std::string> manifest_path;
-  std::string file_path;
-  /// Also copies each verified file to TENANT/FILE_ID/NAME in this directory.
-  std::optional<std::string> output_directory;
-  bool skips_removed = false;  ///< A release whose file is gone is no failure.
-  bool is_tree = false;        ///< Omits FILE_ID from that path.
-
-  // For deliver_releases().
-  std::optional<std::string> destination;
-  std::optional<std::string> aws_profile;
-  std::optional<std::string> webhook_url;
-  std::string webhook_secret_path;
-  bool should_repeat = false;
-  std::optional<std::string> content_retention;
-  std::string product_timeout = "24h";
-
-  /// An update of a tenant's usage index costs several syncs, so it needs this many new releases. nullopt never writes.
-  std::optional<std::size_t> min_usage_update_count = 1000;
-  bool is_prometheus = false;  ///< For report_backlog().
-  std::string compaction_age = "7d";
-};
 
 /// Both print one line for each release, continue after a release that fails, and then return an error.
 Result<> list_releases(const ReleaseOptions& options);

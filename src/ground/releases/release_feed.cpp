@@ -7,7 +7,7 @@
 #include "base/core/field_parser.hpp"
 #include "ground/ledger/rollback_detection/file_id_marks.hpp"
 #include "ground/ledger/rollback_detection/log_end_check.hpp"
-#include "ground/releases/time_options.hpp"
+#include "ground/queries/time_options.hpp"
 #include "ground/store/store_identity.hpp"
 
 namespace crossflow {
@@ -247,12 +247,6 @@ Result<> ReleaseFeed::check_completeness() const {
   if (loss_count_ == 0) return {};
   return make_error(ErrorCode::Corrupt, "the release log has {} gaps; a plain 'releases list' reads the ledger instead",
                     loss_count_);
-}
-
-void warn_about_retry(const Result<>& result, std::string& previous_warning) {
-  const std::string warning = result ? "" : result.error().message;
-  if (std::exchange(previous_warning, warning) != warning && !result)
-    fmt::print(stderr, "crossflow: warning: {}; retrying\n", warning);
 }
 
 }  // namespace crossflow

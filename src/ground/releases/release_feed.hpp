@@ -3,6 +3,7 @@
 
 #include <set>
 
+#include "ground/queries/release_output.hpp"
 #include "ground/releases/checked_stores.hpp"
 #include "ground/releases/log_cursor.hpp"
 #include "ground/releases/release_commands.hpp"
@@ -98,8 +99,5 @@ class ReleaseFeed {
   bool has_passed_gap_ = false;
   std::size_t loss_count_ = 0;
 };
-
-/// Prints a warning about `result` unless it repeats `previous_warning`, which it updates.
-void warn_about_retry(const Result<>& result, std::string& previous_warning);
 
 }  // namespace crossflow

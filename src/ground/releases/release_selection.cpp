@@ -1,9 +1,7 @@
 #include "ground/releases/release_selection.hpp"
 
-#include <nlohmann/json.hpp>
 #include <utility>
 
-#include "base/core/json_text.hpp"
 #include "base/crypto/secure_random.hpp"
 #include "ground/ledger/release_protocol/backend_store.hpp"
 #include "ground/ledger/release_protocol/ledger.hpp"
@@ -97,10 +95,6 @@ Result<LedgerRecord> read_published_record(DeliveryStore& store, const FileKey& 
   const bool is_cancelled = record && !record->release;
   return make_error(is_cancelled ? ErrorCode::Conflict : ErrorCode::NotFound, R"(file ID "{}" of tenant "{}" {})",
                     key.file_id, key.tenant, is_cancelled ? "was cancelled" : "has not been released");
-}
-
-std::string encode_located_record(const LedgerRecord& record, const std::string& location) {
-  return encode_ledger_record(record).insert(1, fmt::format(R"("location":{},)", dump_json(nlohmann::json(location))));
 }
 
 }  // namespace crossflow

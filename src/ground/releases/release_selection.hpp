@@ -1,6 +1,7 @@
 // Finds the ledger records that a command's options select.
 #pragma once
 
+#include "ground/queries/release_output.hpp"
 #include "ground/releases/checked_stores.hpp"
 #include "ground/releases/release_commands.hpp"
 #include "ground/store/delivery_store.hpp"
@@ -15,8 +16,6 @@ inline constexpr int kListingCount = 3;
 Result<std::unique_ptr<DeliveryStore>> open_selected_store(const ReleaseOptions& options);
 /// Fails with NotFound if the file ID is unknown or not published yet, and with Conflict if it was cancelled.
 Result<LedgerRecord> read_published_record(DeliveryStore& store, const FileKey& key);
-/// Returns the manifest with its `location`, as one line of JSON.
-std::string encode_located_record(const LedgerRecord& record, const std::string& location);
 
 class ReleaseSelection {
  public:

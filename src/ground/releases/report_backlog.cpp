@@ -1,9 +1,7 @@
 // The command `releases backlog`. It reads the store, so it also shows the backlog of a delivery process that is down.
-#include <nlohmann/json.hpp>
 #include <set>
 
-#include "base/core/format_units.hpp"
-#include "base/core/json_text.hpp"
+#include "ground/delivery/backlog.hpp"
 #include "ground/ledger/store_backends/open_store.hpp"
 #include "ground/releases/delivery_loop.hpp"
 #include "ground/releases/log_gaps.hpp"
@@ -11,15 +9,6 @@
 
 namespace crossflow {
 namespace {
-
-constexpr std::string_view kRowFormat = "{:<12}  {:>9}  {:>9}  {:>9}  {:>11}\n";
-
-struct Backlog {
-  std::uint64_t file_count = 0;
-  std::uint64_t size_bytes = 0;
-  std::uint64_t failed_count = 0;
-  std::uint64_t age_s = 0;
-};
 
 Result<std::set<std::string>> list_delivery_tenants(StoreBackend& records) {
   std::set<std::string> tenants;
@@ -73,18 +62,6 @@ Result<Backlog> read_backlog(const ReleaseOptions& options, DeliveryStore& store
   return backlog;
 }
 
-void print_metrics(const std::map<std::string, Backlog>& backlogs) {
-  const auto print_metric = [&](std::string_view name, std::string_view help, std::uint64_t Backlog::* field) {
-    fmt::print("# HELP {0} {1}\n# TYPE {0} gauge\n", name, help);
-    for (const auto& [tenant, backlog] : backlogs)
-      fmt::print("{}{{tenant={}}} {}\n", name, dump_json(nlohmann::json(tenant)), backlog.*field);
-  };
-  print_metric("crossflow_delivery_backlog_files", "Releases that are not delivered.", &Backlog::file_count);
-  print_metric("crossflow_delivery_backlog_bytes", "Their total size.", &Backlog::size_bytes);
-  print_metric("crossflow_delivery_backlog_failed_files", "Those with a failed try.", &Backlog::failed_count);
-  print_metric("crossflow_delivery_backlog_age_seconds", "The age of the oldest.", &Backlog::age_s);
-}
-
 }  // namespace
 
 Result<> report_backlog(const ReleaseOptions& options) {
@@ -99,22 +76,7 @@ Result<> report_backlog(const ReleaseOptions& options) {
     ASSIGN_OR_RETURN(tenant_options.start_time, records->read_record(fmt::format("{}/{}", kDeliveryStartArea, tenant)));
     ASSIGN_OR_RETURN(backlogs[tenant], read_backlog(tenant_options, *store, *records));
   }
-  if (options.is_prometheus) {
-    print_metrics(backlogs);
-    return {};
-  }
-  if (!options.is_json) fmt::print(kRowFormat, "TENANT", "FILES", "SIZE", "FAILED", "OLDEST");
-  for (const auto& [tenant, backlog] : backlogs) {
-    const nlohmann::ordered_json json{{"tenant", tenant},
-                                      {"file_count", backlog.file_count},
-                                      {"size_bytes", backlog.size_bytes},
-                                      {"failed_count", backlog.failed_count},
-                                      {"age_s", backlog.age_s}};
-    fmt::print("{}", options.is_json
-                         ? dump_json(json) + "\n"
-                         : fmt::format(kRowFormat, tenant, backlog.file_count, format_bytes(backlog.size_bytes),
-                                       backlog.failed_count, fmt::format("{} s", backlog.age_s)));
-  }
+  print_backlogs(backlogs, options);
   return {};
 }
 

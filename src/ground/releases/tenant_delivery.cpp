@@ -36,21 +36,6 @@ bool is_same_copy(std::string_view handle, std::string_view other_handle) {
   return take_field(handle, '\n') == take_field(other_handle, '\n');
 }
 
-/// The attempt ID separates the releases of different stores in one destination.
-std::string get_copy_tag(const LedgerRecord& record) {
-  const std::string text = fmt::format("{}/{}/{}", record.key.file.tenant, record.key.file.file_id, record.attempt_id);
-  return to_hex(compute_sha256(as_byte_view(text))).substr(0, 16);
-}
-
-/// The last path is short, needs no directory, and belongs to no other release.
-std::array<std::string, 3> list_candidate_paths(const LedgerRecord& record) {
-  const std::string& file_id = record.key.file.file_id;
-  std::string path = record.release->name;
-  if (const auto product = find_product(*record.release)) path.insert(0, product->id + "/");
-  return {path, fmt::format("by-id/{}/{}", file_id, path),
-          fmt::format("{}.{}", file_id, to_hex(record.key.manifest_hash))};
-}
-
 }  // namespace
 
 std::string encode_copy_record(const CopyRecord& record) {
@@ -201,7 +186,7 @@ Result<std::optional<std::string>> TenantDelivery::copy_release(const LedgerReco
   }
   PathReservation path;
   if (!text) {
-    ASSIGN_OR_RETURN(path, select_path(record));
+    ASSIGN_OR_RETURN(path, paths_.select_path(*destination_, record));
     ASSIGN_OR_RETURN(text, register_copy(record, *path, kind));
   }
   if (kind != "copy") RETURN_IF_ERROR(records_.sync_records(context_.get_key(file_id, kSuccessorsKind)));
@@ -370,29 +355,6 @@ Result<> TenantDelivery::remove_copy_records(const std::string& file_id) {
   RETURN_IF_ERROR(ignore_error(ErrorCode::Corrupt, result));
   RETURN_IF_ERROR(records_.remove_record(context_.get_key(file_id, "copy")));
   return records_.remove_directory(context_.get_key(file_id, kSuccessorsKind));
-}
-
-TenantDelivery::PathReservation TenantDelivery::reserve_path(const std::string& path) {
-  const std::lock_guard lock(mutex_);
-  std::erase_if(reservations_, [](const auto& reservation) { return reservation.expired(); });
-  for (const auto& reservation : reservations_) {
-    const PathReservation other = reservation.lock();
-    if (other && ((*other + "/").starts_with(path + "/") || path.starts_with(*other + "/"))) return nullptr;
-  }
-  auto reservation = std::make_shared<const std::string>(path);
-  reservations_.push_back(reservation);
-  return reservation;
-}
-
-Result<TenantDelivery::PathReservation> TenantDelivery::select_path(const LedgerRecord& record) {
-  const auto candidates = list_candidate_paths(record);
-  for (const std::string& candidate : candidates) {
-    PathReservation reservation = reserve_path(candidate);
-    ASSIGN_OR_RETURN(const bool is_occupied, reservation ? destination_->has_path(candidate) : true);
-    if (!is_occupied) return reservation;
-  }
-  return make_error(ErrorCode::Conflict, "{0}/{1} and {0}/{2} both exist", destination_->get_location(),
-                    candidates.front(), candidates.back());
 }
 
 Result<> TenantDelivery::prepare_repetition(const std::string& file_id) {

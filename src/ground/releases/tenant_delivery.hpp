@@ -5,7 +5,8 @@
 #include <atomic>
 #include <shared_mutex>
 
-#include "ground/releases/destination.hpp"
+#include "ground/delivery/path_selector.hpp"
+#include "ground/destinations/destination.hpp"
 #include "ground/store/store_backend.hpp"
 
 namespace crossflow {
@@ -79,9 +80,6 @@ class TenantDelivery {
   Result<> stop_publications();
 
  private:
-  /// Keeps concurrent files from a path, and from the paths above and below it.
-  using PathReservation = std::shared_ptr<const std::string>;
-
   /// The record that selects the copy to publish. `text` is absent until a process has registered a copy.
   struct CopySelection {
     std::string kind = "copy";
@@ -115,15 +113,12 @@ class TenantDelivery {
   Result<> discard_staged_copies(const LedgerRecord& record, const std::string& kept_handle = {});
   /// Discards the selected copy, and then all copy records.
   Result<> remove_copy_records(const std::string& file_id);
-  Result<PathReservation> select_path(const LedgerRecord& record);
-  /// Returns null if `path` conflicts with a reservation.
-  PathReservation reserve_path(const std::string& path);
 
   const DeliveryContext& context_;
   StoreBackend& records_;
   Destination* const destination_;
   std::mutex mutex_;
-  std::vector<std::weak_ptr<const std::string>> reservations_;
+  PathSelector paths_;
   std::map<std::string, CopyRecord> unrecorded_publications_;  // By file ID.
   std::shared_mutex publication_mutex_;                        // Each running publication shares it.
   std::atomic<bool> is_stopping_ = false;

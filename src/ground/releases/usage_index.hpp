@@ -2,8 +2,8 @@
 // previous one.
 #pragma once
 
+#include "ground/queries/usage_totals.hpp"
 #include "ground/releases/release_feed.hpp"
-#include "ground/releases/usage_totals.hpp"
 
 namespace crossflow {
 

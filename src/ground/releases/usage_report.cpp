@@ -1,31 +1,22 @@
 #include "ground/releases/usage_report.hpp"
 
-#include <fmt/ranges.h>
-
 #include <cmath>
-#include <nlohmann/json.hpp>
 
-#include "base/core/json_text.hpp"
-#include "base/core/timestamp.hpp"
 #include "base/crypto/secure_random.hpp"
 #include "ground/ledger/store_backends/open_store.hpp"
+#include "ground/queries/time_options.hpp"
 #include "ground/releases/entitlements.hpp"
 #include "ground/releases/open_log_ends.hpp"
 #include "ground/releases/release_selection.hpp"
-#include "ground/releases/time_options.hpp"
 #include "ground/releases/usage_index.hpp"
 
 namespace crossflow {
 
 Result<UsageReport> read_usage_report(const ReleaseOptions& options, bool checks_log_ends) {
   ASSIGN_OR_RETURN(const auto store, open_selected_store(options));
-  ASSIGN_OR_RETURN(const auto start_option, parse_time_option("--since", options.start_time));
-  ASSIGN_OR_RETURN(const auto end_option, parse_time_option("--until", options.end_time));
-  const WallTime start_time = start_option.value_or(WallTime());
-  const WallTime end_time = end_option.value_or(WallTime::max());
-  if (end_time < start_time)
-    return make_error(ErrorCode::InvalidArgument, "the period ends at {}, before its start at {}",
-                      format_timestamp(end_time), format_timestamp(start_time));
+  ASSIGN_OR_RETURN(const Period period, parse_period(options.start_time, options.end_time));
+  const WallTime start_time = period.start_time;
+  const WallTime end_time = period.end_time;
   // A tenant has no access to the index or the entitlements.
   const DeliveryStoreSettings settings{.seed = draw_secure_seed(), .is_read_only = !options.min_usage_update_count};
   const auto records = open_store_backend(options.stores[0], settings).value_or(nullptr);
@@ -57,17 +48,13 @@ Result<UsageReport> read_usage_report(const ReleaseOptions& options, bool checks
   return report;
 }
 
-std::string encode_tenant_usage(const DeliveredUsage& usage) {
-  using Json = nlohmann::ordered_json;
-  return dump_json(Json{{"tenant", usage.tenant},
-                        {"file_count", usage.totals.file_count()},
-                        {"size_bytes", usage.totals.size_bytes()},
-                        {"entitled_bytes", usage.entitled_bytes ? Json(*usage.entitled_bytes) : Json()},
-                        {"latency_p50_s", get_latency_seconds(usage.totals, 50)},
-                        {"latency_p99_s", get_latency_seconds(usage.totals, 99)},
-                        {"latency_max_s", get_latency_seconds(usage.totals, 100)},
-                        {"backlogged_s", get_backlogged_seconds(usage.totals)},
-                        {"backlogged_rate_mbps", get_backlogged_rate_mbps(usage.totals)}});
+Result<> report_usage(const ReleaseOptions& options) {
+  ASSIGN_OR_RETURN(const UsageReport report, read_usage_report(options));
+  if (!report.entitlement_status)
+    fmt::print(stderr, "crossflow: note: the entitled bytes are unknown: {}\n",
+               report.entitlement_status.error().message);
+  RETURN_IF_ERROR(print_usage(encode_usage_response(report), options));
+  return report.completeness;
 }
 
 Result<std::string> query_usage_json(const std::vector<std::string>& stores,
@@ -83,9 +70,7 @@ Result<std::string> query_usage_json(const std::vector<std::string>& stores,
   ASSIGN_OR_RETURN(const UsageReport report, read_usage_report(options));
   RETURN_IF_ERROR(report.entitlement_status);
   RETURN_IF_ERROR(report.completeness);
-  std::vector<std::string> tenants;
-  std::ranges::transform(report.tenants, std::back_inserter(tenants), encode_tenant_usage);
-  return fmt::format("{{\"tenants\":[{}]}}\n", fmt::join(tenants, ","));
+  return encode_usage_response(report);
 }
 
 }  // namespace crossflow

@@ -3,7 +3,7 @@
 
 #include <set>
 
-#include "ground/releases/destination.hpp"
+#include "ground/destinations/destination.hpp"
 #include "testbed/fault_trials/fault_trial.hpp"
 
 namespace crossflow {

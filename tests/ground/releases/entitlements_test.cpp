@@ -8,7 +8,7 @@
 #include "base/core/timestamp.hpp"
 #include "ground/ledger/rollback_detection/guarded_store.hpp"
 #include "ground/ledger/store_backends/open_store.hpp"
-#include "ground/releases/entitlement_groups.hpp"
+#include "ground/queries/entitlement_groups.hpp"
 #include "tests/support/storage_support.hpp"
 
 namespace crossflow {

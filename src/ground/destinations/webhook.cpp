@@ -1,4 +1,4 @@
-#include "ground/releases/webhook.hpp"
+#include "ground/destinations/webhook.hpp"
 
 #include <openssl/evp.h>
 
@@ -82,6 +82,13 @@ Result<> Webhook::wait_for_admission(const std::string& id) {
 }
 
 Result<> Webhook::send_event(std::string_view type, std::string_view subject, WallTime time, std::string_view data) {
+  event_slots_.acquire();
+  Result<> result = post_event(type, subject, time, data);
+  event_slots_.release();
+  return result;
+}
+
+Result<> Webhook::post_event(std::string_view type, std::string_view subject, WallTime time, std::string_view data) {
   const std::string id = "msg_" + to_hex(compute_sha256(as_byte_view(fmt::format("{} {}", type, subject))));
   RETURN_IF_ERROR(wait_for_admission(id));
   const TimePoint start_time = TimePoint::clock::now();

@@ -1,4 +1,4 @@
-#include "ground/releases/mount_check.hpp"
+#include "ground/destinations/mount_check.hpp"
 
 #include <filesystem>
 #include <fstream>
@@ -57,18 +57,17 @@ Result<> MountCheck::check_directory(const std::string& directory) {
     return detachment_result_;
   }
   if (accepted_paths_ == std::pair(path, mount_point)) return {};
-  RETURN_IF_ERROR(check_store_());
-  ASSIGN_OR_RETURN(const auto text, records_.read_record(key_));
+  ASSIGN_OR_RETURN(const std::string text, record_.read_text());
   bool needs_record = mount_point != "/";
-  for (std::string_view lines = text ? *text : std::string_view(); !lines.empty();) {
+  for (std::string_view lines = text; !lines.empty();) {
     const std::string_view recorded_path = take_field(lines, '\n');
     needs_record &= recorded_path != mount_point;
     if (recorded_path.size() > mount_point.size() && contains_path(recorded_path, path)) {
-      return make_error(ErrorCode::Io, "no volume is mounted at {}; if that is intended, remove {}/{}/{}",
-                        recorded_path, records_.get_location(), kStoreStateDirectory, key_);
+      return make_error(ErrorCode::Io, "no volume is mounted at {}; if that is intended, {}", recorded_path,
+                        record_.removal_hint);
     }
   }
-  if (needs_record) RETURN_IF_ERROR(records_.replace_record(key_, text.value_or("") + mount_point + "\n"));
+  if (needs_record) RETURN_IF_ERROR(record_.write_text(text + mount_point + "\n"));
   accepted_paths_ = {path, mount_point};
   return {};
 }

@@ -1,4 +1,4 @@
-#include "ground/releases/termination_guard.hpp"
+#include "ground/delivery/termination_guard.hpp"
 
 #include <semaphore.h>
 #include <unistd.h>

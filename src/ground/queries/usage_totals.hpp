@@ -4,7 +4,7 @@
 #include <span>
 #include <vector>
 
-#include "ground/releases/usage.pb.h"
+#include "ground/queries/usage.pb.h"
 
 namespace crossflow {
 

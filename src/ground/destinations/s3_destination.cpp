@@ -1,7 +1,9 @@
 // A staged copy is an incomplete multipart upload. Its handle has the upload ID, and a line for each part.
+#include <fmt/format.h>
+
 #include "base/core/field_parser.hpp"
 #include "base/crypto/sha256.hpp"
-#include "ground/releases/destination.hpp"
+#include "ground/destinations/destination.hpp"
 #include "ground/s3/s3_multipart.hpp"
 #include "ground/s3/s3_object.hpp"
 
@@ -9,6 +11,9 @@ namespace crossflow {
 namespace {
 
 constexpr std::uint64_t kMinPartBytes = 16 << 20;
+/// One connection carries about 1 Gbit/s.
+constexpr std::size_t kMaxConcurrentPartCount = 6;
+constexpr Duration kPrefixCacheDuration = 2s;
 constexpr std::size_t kMaxKeyBytes = 1024;
 /// The delays between the tries of a request add up to 1.55 s.
 constexpr int kMaxTryCount = 6;
@@ -25,13 +30,15 @@ class S3Destination final : public Destination {
 
   Result<bool> has_path(const std::string& path) override {
     if (get_key(path).size() >= kMaxKeyBytes) return true;
-    // MinIO accepts a key below an object or a delete marker, and then omits it from lists.
-    for (std::string ancestor = path; ancestor != "."; ancestor = get_parent_path(ancestor)) {
-      const Result<S3Response> response = client_.send_request({.method = "HEAD", .key = get_key(ancestor)});
-      if (response || (has_error_text(response, "HTTP 400") && is_name_refused(ancestor))) return true;
-      if (response.error().code != ErrorCode::NotFound) return tl::make_unexpected(response.error());
-      if (ancestor != path && response.error().message.ends_with(kDeleteMarkerSuffix)) return true;
+    for (std::string ancestor = get_parent_path(path); ancestor != "."; ancestor = get_parent_path(ancestor)) {
+      ASSIGN_OR_RETURN(const bool is_usable, is_usable_prefix(ancestor));
+      if (!is_usable) return true;
     }
+    // Unlike HEAD, this gets a body that names the error. An empty object has no first byte.
+    const Result<S3Response> response = read_first_byte(path);
+    if (response || has_error_text(response, "HTTP 416") || is_name_refused(response)) return true;
+    if (response.error().code != ErrorCode::NotFound) return tl::make_unexpected(response.error());
+    forget_prefix(path);
     return probe_existence(
         {.method = "GET", .query = {{"list-type", "2"}, {"max-keys", "1"}, {"prefix", get_key(path) + "/"}}}, "<Key>");
   }
@@ -53,31 +60,38 @@ class S3Destination final : public Destination {
   Result<std::string> stage_copy(const std::string& path, const std::string& handle, File& content,
                                  const ReleaseInfo& release) override {
     const S3MultipartUpload upload = get_upload(path, handle);
-    ASSIGN_OR_RETURN(S3Parts parts, release.size > kMinPartBytes ? upload.list_parts() : S3Parts());
+    ASSIGN_OR_RETURN(const S3Parts parts, release.size > kMinPartBytes ? upload.list_parts() : S3Parts());
     const std::uint64_t part_bytes = std::max(kMinPartBytes, release.size / kMaxStoredSegmentCount + 1);
-    std::string staged_handle = upload.id + "\n";
-    Bytes part;
-    std::uint32_t part_count = 0;
-    const auto upload_part = [&]() -> Result<> {
+    std::vector<std::string> lines(std::max<std::uint64_t>((release.size + part_bytes - 1) / part_bytes, 1));
+    const auto upload_part = [&](std::uint64_t offset, ByteView part) -> Result<> {
+      const auto index = static_cast<std::uint32_t>(offset / part_bytes);
       const Digest hash = compute_sha256(part);
-      const ByteView pieces[] = {part};
-      if (parts[part_count].hash != hash) {
-        ASSIGN_OR_RETURN(parts[part_count].entity_tag, upload.upload_part(part_count, hash, pieces));
-      }
-      staged_handle += fmt::format("{} {}\n", to_hex(hash), parts[part_count++].entity_tag);
-      part.clear();
+      const auto stored = parts.find(index);
+      ASSIGN_OR_RETURN(const std::string entity_tag, stored != parts.end() && stored->second.hash == hash
+                                                         ? stored->second.entity_tag
+                                                         : upload.upload_part(index, hash, {&part, 1}));
+      lines[index] = fmt::format("{} {}\n", to_hex(hash), entity_tag);
       return {};
     };
-    const auto write_chunk = [&](std::uint64_t /*offset*/, ByteView chunk) -> Result<> {
-      if (part.size() >= part_bytes) RETURN_IF_ERROR(upload_part());
-      part.insert(part.end(), chunk.begin(), chunk.end());
-      return {};
-    };
-    Result<> result = verify_content(content, release, write_chunk).and_then(upload_part);
+    Result<> result = verify_content_in_parallel(content, release, part_bytes, kMaxConcurrentPartCount, upload_part);
     if (has_error_text(result, "QuotaExceeded:"))
       result.error().code = ErrorCode::Unavailable;  // The parts stay valid.
     RETURN_IF_ERROR(result);
-    return staged_handle;
+    return fmt::format("{}\n{}", upload.id, fmt::join(lines, ""));
+  }
+
+  [[nodiscard]] bool can_write_directly(std::uint64_t size) const override { return size <= kMinPartBytes; }
+
+  Result<bool> write_directly(const std::string& path, File& content, const ReleaseInfo& release) override {
+    const auto put_object = [&](std::uint64_t /*offset*/, ByteView body) -> Result<> {
+      S3Request request{"PUT",      get_key(path), {}, client_.make_protection_headers(/*is_permanent=*/true),
+                        {&body, 1}, release.sha256};
+      request.headers.emplace_back("If-None-Match: *");
+      return client_.send_request(request).map([](const S3Response&) {});
+    };
+    const Result<> result = verify_content_in_parallel(content, release, kMinPartBytes, 1, put_object);
+    RETURN_IF_ERROR(ignore_error(ErrorCode::AlreadyExists, result));
+    return result.has_value();
   }
 
   Result<CopyOutcome> publish_copy(const std::string& path, const std::string& handle) override {
@@ -117,10 +131,35 @@ class S3Destination final : public Destination {
     return {&client_, get_key(path), handle.substr(0, handle.find('\n'))};
   }
 
-  /// Only the response to GET has a body that names the error.
-  bool is_name_refused(const std::string& path) {
-    const auto response =
-        client_.send_request({.method = "GET", .key = get_key(path), .headers = {"Range: bytes=0-0"}});
+  /// MinIO accepts a key below an object or a delete marker, and then omits it from lists.
+  Result<bool> is_usable_prefix(const std::string& prefix) {
+    const TimePoint now = TimePoint::clock::now();
+    {
+      const std::lock_guard lock(mutex_);
+      if (now > prefix_expiry_time_) usable_prefixes_.clear();
+      if (usable_prefixes_.contains(prefix)) return true;
+    }
+    const Result<S3Response> response = client_.send_request({.method = "HEAD", .key = get_key(prefix)});
+    if (response || (has_error_text(response, "HTTP 400") && is_name_refused(read_first_byte(prefix)))) return false;
+    if (response.error().code != ErrorCode::NotFound) return tl::make_unexpected(response.error());
+    if (response.error().message.ends_with(kDeleteMarkerSuffix)) return false;
+    const std::lock_guard lock(mutex_);
+    if (usable_prefixes_.empty()) prefix_expiry_time_ = now + kPrefixCacheDuration;
+    usable_prefixes_.insert(prefix);
+    return true;
+  }
+
+  /// Precedes each write of an object at `path`.
+  void forget_prefix(const std::string& path) {
+    const std::lock_guard lock(mutex_);
+    usable_prefixes_.erase(path);
+  }
+
+  Result<S3Response> read_first_byte(const std::string& path) {
+    return client_.send_request({.method = "GET", .key = get_key(path), .headers = {"Range: bytes=0-0"}});
+  }
+
+  static bool is_name_refused(const Result<S3Response>& response) {
     return std::ranges::any_of(std::array{"400 XMinioInvalidResourceName:", "400 XMinioInvalidObjectName:",
                                           "400 InvalidURI:", "400 KeyTooLongError:"},
                                [&](const char* text) { return has_error_text(response, text); });
@@ -133,6 +172,9 @@ class S3Destination final : public Destination {
   }
 
   S3Client client_;
+  std::mutex mutex_;
+  std::set<std::string> usable_prefixes_;
+  TimePoint prefix_expiry_time_;
 };
 
 }  // namespace

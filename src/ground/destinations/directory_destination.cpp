@@ -16,8 +16,8 @@
 #include "base/core/field_parser.hpp"
 #include "base/core/posix.hpp"
 #include "base/crypto/secure_random.hpp"
-#include "ground/releases/destination.hpp"
-#include "ground/releases/staging_roots.hpp"
+#include "ground/destinations/destination.hpp"
+#include "ground/destinations/staging_roots.hpp"
 
 namespace crossflow {
 namespace {

@@ -1,8 +1,11 @@
 // Detects that the volume of a tenant's directory is not mounted, because the next mount would hide a copy.
 #pragma once
 
+#include <functional>
+#include <mutex>
+
+#include "base/core/error.hpp"
 #include "base/file_system/detached_mounts.hpp"
-#include "ground/releases/tenant_delivery.hpp"
 
 namespace crossflow {
 
@@ -10,11 +13,17 @@ namespace crossflow {
 /// text of /proc/self/mountinfo. It ignores a mount of a directory onto itself, as a service's sandbox creates.
 std::string find_mount_point(std::string_view mount_table, const std::string& path);
 
-/// Blocking and thread-safe. Keeps the mount points of a tenant's destinations in the store.
+/// The durable list of the mount points of a tenant's destinations, one a line.
+struct MountRecord {
+  std::function<Result<std::string>()> read_text;
+  std::function<Result<>(const std::string& text)> write_text;
+  std::string removal_hint;  ///< Tells an operator how to clear the list.
+};
+
+/// Blocking and thread-safe.
 class MountCheck {
  public:
-  explicit MountCheck(const DeliveryContext& context)
-      : records_(context.records), check_store_(context.check_store), key_("delivery-mounts/" + context.tenant) {}
+  explicit MountCheck(MountRecord record) : record_(std::move(record)) {}
 
   /// Fails if the canonical `directory` is at or below a recorded mount point that has no volume now, or below
   /// one that the host has unmounted since the construction.
@@ -23,9 +32,7 @@ class MountCheck {
   Result<> check_detachment();
 
  private:
-  StoreBackend& records_;
-  const std::function<Result<>()> check_store_;
-  const std::string key_;
+  const MountRecord record_;
   const DetachedMountCheck detached_mounts_;
   std::mutex mutex_;
   std::pair<std::string, std::string> accepted_paths_;  // A directory and its mount point.

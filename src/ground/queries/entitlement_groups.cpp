@@ -1,4 +1,4 @@
-#include "ground/releases/entitlement_groups.hpp"
+#include "ground/queries/entitlement_groups.hpp"
 
 #include <fmt/ranges.h>
 

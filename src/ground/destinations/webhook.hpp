@@ -1,7 +1,9 @@
 // Events that are signed as the Standard Webhooks specification describes, so that its libraries verify them.
 #pragma once
 
-#include "ground/releases/event_throttle.hpp"
+#include <semaphore>
+
+#include "ground/destinations/event_throttle.hpp"
 #include "ground/s3/curl_pool.hpp"
 
 namespace crossflow {
@@ -19,11 +21,15 @@ class Webhook {
   Result<> send_event(std::string_view type, std::string_view subject, WallTime time, std::string_view data);
 
  private:
+  static constexpr std::ptrdiff_t kMaxConcurrentEventCount = 32;
+
   Result<> wait_for_admission(const std::string& id);
+  Result<> post_event(std::string_view type, std::string_view subject, WallTime time, std::string_view data);
 
   const std::string url_;
   const std::vector<Bytes> secrets_;
   CurlPool pool_;
+  std::counting_semaphore<kMaxConcurrentEventCount> event_slots_{kMaxConcurrentEventCount};
   std::mutex mutex_;
   /// A call that it refuses fails at once, which spares an overloaded receiver, and the copies a wait for one that
   /// hangs.

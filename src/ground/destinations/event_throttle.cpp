@@ -1,4 +1,4 @@
-#include "ground/releases/event_throttle.hpp"
+#include "ground/destinations/event_throttle.hpp"
 
 #include <algorithm>
 #include <utility>

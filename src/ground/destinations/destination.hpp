@@ -4,7 +4,7 @@
 
 #include <sys/types.h>
 
-#include "ground/releases/release_content.hpp"
+#include "ground/store/release_content.hpp"
 
 namespace crossflow {
 
@@ -41,6 +41,13 @@ class Destination {
   virtual void remove_tombstone(const std::string& /*handle*/) {}
   /// Succeeds if the copy is not staged.
   virtual Result<> discard_copy(const std::string& path, const std::string& handle) = 0;
+
+  /// Returns whether write_directly() accepts a file of `size` bytes.
+  [[nodiscard]] virtual bool can_write_directly(std::uint64_t /*size*/) const { return false; }
+  /// Verifies `content`, and publishes it by one atomic request, which leaves no proof. Returns false if `path` exists.
+  virtual Result<bool> write_directly(const std::string& /*path*/, File& /*content*/, const ReleaseInfo& /*release*/) {
+    return false;
+  }
 };
 
 /// Returns whether `file` exists and has the content of `release`.

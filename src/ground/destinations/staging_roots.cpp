@@ -1,4 +1,4 @@
-#include "ground/releases/staging_roots.hpp"
+#include "ground/destinations/staging_roots.hpp"
 
 #include <sys/stat.h>
 #include <sys/vfs.h>

@@ -1,4 +1,4 @@
-#include "ground/releases/usage_totals.hpp"
+#include "ground/queries/usage_totals.hpp"
 
 #include <algorithm>
 #include <cmath>

@@ -1,8 +1,9 @@
-#include "ground/releases/time_options.hpp"
+#include "ground/queries/time_options.hpp"
 
 #include <map>
 
 #include "base/core/field_parser.hpp"
+#include "base/core/timestamp.hpp"
 #include "base/core/zoned_time.hpp"
 
 namespace crossflow {
@@ -30,6 +31,16 @@ Result<std::optional<WallTime>> parse_time_option(std::string_view option, const
   }
   return make_error(ErrorCode::InvalidArgument,
                     "{} is {:?}, expected a value such as 2027-03-01, 2027-03-01T12:00:00Z or 36h", option, *text);
+}
+
+Result<Period> parse_period(const std::optional<std::string>& start_text, const std::optional<std::string>& end_text,
+                            const std::string& prefix) {
+  ASSIGN_OR_RETURN(const auto start_time, parse_time_option(prefix + "since", start_text));
+  ASSIGN_OR_RETURN(const auto end_time, parse_time_option(prefix + "until", end_text));
+  const Period period{start_time.value_or(WallTime()), end_time.value_or(WallTime::max())};
+  if (period.start_time <= period.end_time) return period;
+  return make_error(ErrorCode::InvalidArgument, "the period ends at {}, before its start at {}",
+                    format_timestamp(period.end_time), format_timestamp(period.start_time));
 }
 
 Result<Duration> parse_age_option(std::string_view option, const std::string& text) {

@@ -1,0 +1,1 @@
+crossflow_add_module(delivery crossflow_destinations crossflow_queries)

@@ -1,0 +1,1 @@
+crossflow_add_module(destinations crossflow_s3 crossflow_store crossflow_text acl)

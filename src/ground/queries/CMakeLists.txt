@@ -1,0 +1,1 @@
+crossflow_add_module(queries crossflow_database crossflow_store crossflow_text)
