@@ -56,6 +56,7 @@ its paths; [the manual](../README.md#manual) describes today's. [`bugs`](bugs/) 
 - [The client API and watched directories](client-api.md)
 - [What proves that a file is finished](finished-files.md)
 - [Proving that a file is finished](unfinished-files.md)
+- [A watch takes a file on its producer's statement](watch-by-statement.md)
 - [A node with a missing resource, and its tenants](degraded-nodes.md)
 - [A satellite under a real cgroup memory limit](memory-limit-of-a-cgroup.md)
 

@@ -63,17 +63,12 @@ def test_watch_without_a_lease_needs_a_declaration_of_the_producer(fleet: LocalF
     source.start()
     open_as_producer(directory / "closed").close()
     assert "CAP_LEASE" in wait_for_entries(source, "rejected", ["closed"])["closed"]
-    with open_as_producer(directory / "renamed.tmp") as writer:
-        writer.write(b"contents")
-        (directory / "renamed.tmp").rename(directory / "renamed")
-        wait_for_entries(source, "waiting", ["renamed"])
-    assert wait_for_names(source, 1) == ["renamed"]
-    wait_until(lambda: os.listdir(directory) == ["closed"])
+    assert list_transfers(source) == []
     source.stop()
     source.settings["watch"][0]["completion"] = "rename"
     source.start()
     wait_until(lambda: not os.listdir(directory))
-    assert wait_for_names(source, 2) == ["closed", "renamed"]
+    assert wait_for_names(source, 1) == ["closed"]
 
 
 @needs_other_users
@@ -107,19 +102,6 @@ def test_writer_that_arrives_during_a_retry_keeps_its_file(fleet: LocalFleet, si
     assert path.exists() and len(list_transfers(source)) == 1
 
 
-def test_default_watch_waits_for_a_reopening_writer_but_not_for_a_renamed_file(fleet: LocalFleet) -> None:
-    source, directory = add_watching_source(fleet)
-    del source.settings["watch"][0]["settle_s"]
-    (directory / "hidden.tmp").touch()
-    source.start()
-    wait_for_entries(source, "ignored", ["hidden.tmp"])  # The first scan has ended.
-    (directory / "appended").write_bytes(b"first part")
-    for count in 1, 2, 3:  # Each takes a second.
-        (directory / "scene.tmp").touch()
-        (directory / "scene.tmp").rename(directory / str(count))
-        assert "appended" not in wait_for_names(source, count)
-
-
 @pytest.mark.parametrize("move", [False, True])
 def test_file_that_is_reopened_after_settle_s_loses_no_byte(fleet: LocalFleet, move: bool) -> None:
     source, directory = add_watching_source(fleet, move=move)
@@ -136,33 +118,6 @@ def test_file_that_is_reopened_after_settle_s_loses_no_byte(fleet: LocalFleet, m
     wait_until(lambda: len(list(fleet.store_directory.glob(f"{TENANT}/*/log"))) == 2)
     parts = sorted(part.read_bytes() for part in fleet.store_directory.glob(f"{TENANT}/*/log"))
     assert parts == [b"first,", b"second" if move else b"first,second"]
-
-
-def test_default_watch_reports_a_closed_file_until_it_is_renamed_or_marked(fleet: LocalFleet) -> None:
-    source, directory = add_watching_source(fleet, move=True)
-    del source.settings["watch"][0]["settle_s"]
-    (directory / "marked").write_bytes(b"contents")
-    source.start()
-    (directory / "closed").write_bytes(b"contents")
-    assert "neither a rename nor a marker" in wait_for_entries(source, "waiting", ["closed", "marked"])["closed"]
-    assert list_transfers(source) == [] and source.get_report()["intake"]["watch_blocked_entries"] == 2
-    (directory / "closed").rename(directory / "renamed")
-    (directory / "marked.done").touch()
-    assert wait_for_names(source, 2) == ["marked", "renamed"]
-    wait_until(lambda: not os.listdir(directory))
-
-
-def test_default_watch_does_not_send_a_touched_file_again(fleet: LocalFleet) -> None:
-    source, directory = add_watching_source(fleet)
-    del source.settings["watch"][0]["settle_s"]
-    source.start()
-    (directory / "scene.tmp").write_bytes(b"contents")
-    wait_for_entries(source, "ignored", ["scene.tmp"])
-    (directory / "scene.tmp").rename(directory / "scene")
-    wait_until(lambda: source.get_report()["intake"]["watch_accepted_files"] == 1)
-    os.utime(directory / "scene")
-    wait_for_entries(source, "waiting", ["scene"])
-    assert len(list_transfers(source)) == 1
 
 
 @needs_mounts

@@ -2,17 +2,20 @@
 
 import os
 import signal
+import subprocess
 import time
 from pathlib import Path
 
 import pytest
 
 from clock_offset import make_clock_environment
-from local_fleet import wait_until
+from local_fleet import BINARY, wait_until
 from watching import (
     add_watching_source,
+    list_sizes,
     list_transfers,
     pause_process,
+    start_watch,
     wait_for_entries,
     wait_for_names,
     wait_for_watch,
@@ -20,24 +23,12 @@ from watching import (
 )
 
 
-def start_watch(fleet, completion="observed", **settings):
-    source, directory = add_watching_source(fleet, completion=completion, **settings)
-    source.start()
-    wait_for_watch(source, directory)
-    return source, directory
-
-
-def list_sizes(source, directory):
-    wait_for_watch(source, directory)
-    return sorted(transfer["size_bytes"] for transfer in list_transfers(source))
-
-
 def overflow_event_queue(directory):
     for index in range(int(Path("/proc/sys/fs/inotify/max_queued_events").read_text())):
         (directory / f"{index % 2}.tmp").touch()
 
 
-@pytest.mark.parametrize("change", ["backdated_replacement", "backdated_write", "marker_mode"])
+@pytest.mark.parametrize("change", ["backdated_replacement", "write", "marker_mode"])
 def test_old_marker_does_not_cover_a_later_write(fleet, change):
     source, directory = start_watch(fleet, "marker")
     path, marker = directory / "scene", directory / "scene.done"
@@ -45,10 +36,9 @@ def test_old_marker_does_not_cover_a_later_write(fleet, change):
     marker.touch()
     assert list_sizes(source, directory) == [10]
     if change == "backdated_replacement":
-        write_and_rename(path, bytes(3), 0)
-    elif change == "backdated_write":
+        write_and_rename(path, bytes(3), 1000 * 10**9)
+    elif change == "write":
         path.write_bytes(bytes(3))
-        os.utime(path, (1000, 1000))
     else:
         path.write_bytes(bytes(3))
         marker.chmod(0o664)
@@ -58,30 +48,26 @@ def test_old_marker_does_not_cover_a_later_write(fleet, change):
     assert list_sizes(source, directory) == [3, 10]
 
 
-def test_new_marker_counts_after_its_rename_and_through_a_change_of_mode(fleet):
+def test_marker_counts_through_a_change_of_mode(fleet):
+    source, directory = start_watch(fleet, "marker")
+    marker, path = directory / "scene.done", directory / "scene"
+    source.stop()
+    path.write_text("pixels")
+    marker.touch()
+    wait_until(lambda: path.chmod(0o444) or path.stat().st_ctime_ns > marker.stat().st_ctime_ns)
+    source.start()
+    assert list_sizes(source, directory) == [6]
+
+
+def test_marker_that_was_written_before_its_file_is_reported(fleet):
     source, directory = start_watch(fleet, "marker")
     (directory / "prepared.tmp").touch()
-    wait_for_watch(source, directory)
-    for name in "first", "second":
-        (directory / name).write_text(name)
-    wait_for_entries(source, "waiting", ["first", "second"])
-    with pause_process(source.process):
-        (directory / "prepared.tmp").rename(directory / "first.done")
-        marker, path = directory / "second.done", directory / "second"
-        marker.touch()
-        wait_until(lambda: path.chmod(0o444) or path.stat().st_ctime_ns > marker.stat().st_ctime_ns)
-    assert list_sizes(source, directory) == [5, 6]
-
-
-def test_hidden_name_of_an_unfinished_marker_is_ignored(fleet):
-    source, directory = start_watch(fleet, move=True)
-    (directory / "pass").write_bytes(bytes(10))
-    for line in "first\n", "second\n":
-        with (directory / ".pass.done").open("a") as marker:
-            marker.write(line)
-        assert list_sizes(source, directory) == []
-    (directory / ".pass.done").rename(directory / "pass.done")
-    assert list_sizes(source, directory) == [10, 13]
+    write_after(directory / "scene", directory / "prepared.tmp")
+    (directory / "prepared.tmp").rename(directory / "scene.done")
+    assert list_sizes(source, directory) == []
+    assert source.get_report()["intake"]["watch_blocked_entries"] == 1
+    (directory / "scene.done").touch()
+    assert list_sizes(source, directory) == [4]
 
 
 def test_marker_that_was_ahead_of_the_clock_covers_nothing_later(fleet):
@@ -101,67 +87,6 @@ def test_marker_that_was_ahead_of_the_clock_covers_nothing_later(fleet):
     assert list_sizes(source, directory) == [4]
 
 
-def test_rename_does_not_cover_a_write_whose_event_was_dropped(fleet):
-    source, directory = start_watch(fleet)
-    with pause_process(source.process):
-        write_and_rename(directory / "scene", bytes(10))
-        overflow_event_queue(directory)
-        (directory / "scene").write_bytes(bytes(3))
-    assert list_sizes(source, directory) == []
-    wait_for_entries(source, "waiting", ["scene"])
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the disk keeps no evidence of a rename")
-def test_file_is_sent_although_the_event_of_its_rename_was_dropped(fleet):
-    source, directory = start_watch(fleet)
-    with pause_process(source.process):
-        overflow_event_queue(directory)
-        write_and_rename(directory / "scene", bytes(10))
-    assert list_sizes(source, directory) == [10]
-
-
-def test_rename_does_not_cover_a_later_file_of_that_name(fleet):
-    source, directory = start_watch(fleet)
-    with pause_process(source.process):
-        write_and_rename(directory / "scene", bytes(10))
-        (directory / "scene").unlink()
-        (directory / "scene").touch()
-    assert list_sizes(source, directory) == []
-    wait_for_entries(source, "waiting", ["scene"])
-
-
-def test_rename_does_not_shorten_the_settle_time(fleet):
-    source, directory = add_watching_source(fleet)
-    source.settings["watch"][0]["settle_s"] = 4
-    (directory / "hidden.tmp").touch()
-    source.start()
-    wait_for_entries(source, "ignored", ["hidden.tmp"])
-    start_time = time.monotonic()
-    write_and_rename(directory / "scene", bytes(10))
-    wait_for_names(source, 1)
-    assert time.monotonic() - start_time >= 4
-
-
-def test_partial_file_of_rsync_waits(fleet):
-    source, directory = start_watch(fleet)
-    write_and_rename(directory / "scene", bytes(3), 0)
-    assert list_sizes(source, directory) == []
-    assert "rsync" in wait_for_entries(source, "waiting", ["scene"])["scene"]
-    (directory / "scene.done").touch()
-    assert list_sizes(source, directory) == [3]
-
-
-@pytest.mark.parametrize("keeps_times", [False, True])
-def test_rename_of_rsync_counts_only_with_the_original_time(fleet, keeps_times):
-    source, directory = start_watch(fleet)
-    temporary_path = directory / ".scene.tif.Ab3xYz"
-    temporary_path.write_bytes(bytes(3))
-    if keeps_times:
-        os.utime(temporary_path, (1000, 1000))
-    temporary_path.rename(directory / "scene.tif")
-    assert list_sizes(source, directory) == ([3] if keeps_times else [])
-
-
 def write_after(path, marker):
     wait_until(lambda: path.write_text("half") and path.stat().st_ctime_ns > marker.stat().st_ctime_ns)
 
@@ -178,11 +103,43 @@ def test_moved_marker_does_not_cover_a_later_write(fleet):
 def test_ambiguous_marker_stays_with_its_files(fleet):
     source, directory = add_watching_source(fleet, completion="marker", move=True)
     (directory / "scene.done").write_text("checksum")
+    time.sleep(0.02)  # The file is born in a later clock tick.
     write_after(directory / "scene", directory / "scene.done")
     os.utime(directory / "scene", (1000, 1000))
     source.start()
     assert list_sizes(source, directory) == []
     assert source.get_report()["intake"]["watch_blocked_entries"] == 1
+
+
+def test_hidden_name_of_an_unfinished_marker_is_ignored(fleet):
+    source, directory = start_watch(fleet, "marker", move=True)
+    (directory / "pass").write_bytes(bytes(10))
+    for line in "first\n", "second\n":
+        with (directory / ".pass.done").open("a") as marker:
+            marker.write(line)
+        assert list_sizes(source, directory) == []
+    (directory / ".pass.done").rename(directory / "pass.done")
+    assert list_sizes(source, directory) == [10, 13]
+
+
+def test_file_is_sent_although_the_event_of_its_rename_was_dropped(fleet):
+    source, directory = start_watch(fleet)
+    with pause_process(source.process):
+        overflow_event_queue(directory)
+        write_and_rename(directory / "scene", bytes(10))
+    assert list_sizes(source, directory) == [10]
+
+
+def test_rename_does_not_shorten_the_settle_time(fleet):
+    source, directory = add_watching_source(fleet)
+    source.settings["watch"][0]["settle_s"] = 4
+    (directory / "hidden.tmp").touch()
+    source.start()
+    wait_for_entries(source, "ignored", ["hidden.tmp"])
+    start_time = time.monotonic()
+    write_and_rename(directory / "scene", bytes(10))
+    wait_for_names(source, 1)
+    assert time.monotonic() - start_time >= 4
 
 
 def test_marker_that_grows_with_each_file_does_not_stall_the_watch(fleet):
@@ -200,7 +157,7 @@ def test_marker_that_grows_with_each_file_does_not_stall_the_watch(fleet):
 
 
 def test_delayed_files_are_listed_and_keep_their_renames_through_a_restart(fleet):
-    source, directory = add_watching_source(fleet, completion="observed", move=True)
+    source, directory = add_watching_source(fleet, completion="rename", move=True)
     source.settings["spool_bytes"] = 1_000_000
     source.start()
     source.send_files("-", input="x" * 850_000)
@@ -212,7 +169,7 @@ def test_delayed_files_are_listed_and_keep_their_renames_through_a_restart(fleet
     source.stop(signal.SIGKILL)
     (directory / "rewritten").write_bytes(bytes(3))
     fleet.start_nodes()
-    assert list_sizes(source, directory) == [200_000, 200_000, 850_000]
+    assert list_sizes(source, directory) == [3, 200_000, 200_000, 850_000]
 
 
 def test_moving_watch_removes_the_directories_of_a_marked_product(fleet):
@@ -255,3 +212,63 @@ def test_moving_watch_removes_a_directory_that_was_filled_in_place(fleet):
     wait_for_names(source, 1)
     wait_for_watch(source, directory)
     assert os.listdir(directory) == []
+
+
+def test_directory_with_the_name_of_a_marker_is_ignored(fleet):
+    source, directory = start_watch(fleet, "marker")
+    (directory / ".done").mkdir()
+    wait_for_watch(source, directory)
+    write_and_rename(directory / ".done/scene", bytes(3))
+    assert list_sizes(source, directory) == []
+
+
+def test_ignore_pattern_with_a_slash_stops_only_its_watch(fleet):
+    source, directory = add_watching_source(fleet, completion="rename", move=True, ignore=["scratch/"])
+    (directory / "scratch").mkdir()
+    (directory / "scratch/calibration").write_bytes(bytes(3))
+    source.start()
+    result = subprocess.run([BINARY, "node", "--check", "--config", source.configuration_path], capture_output=True)
+    assert result.returncode == 2 and b"watch.ignore" in result.stderr
+    wait_until(lambda: "has a slash" in str(source.get_report()["faults"]))
+    assert os.listdir(directory / "scratch") == ["calibration"]
+
+
+@pytest.mark.parametrize("completion", ["rename", "marker"])
+def test_statement_that_is_made_while_the_node_is_down_counts(fleet, completion):
+    source, directory = start_watch(fleet, completion, move=True)
+    source.stop(signal.SIGKILL)
+    (directory / "pass").mkdir()
+    (directory / "pass/.scene.Ab3xYz").write_bytes(bytes(3))
+    (directory / "pass/.scene.Ab3xYz").rename(directory / "pass/scene")
+    if completion == "marker":
+        (directory / "pass/.done").touch()
+    source.start()
+    assert list_sizes(source, directory) == [3]
+
+
+def test_every_removal_is_logged_with_its_reason(fleet):
+    source, directory = start_watch(fleet, "marker", move=True)
+    (directory / "pass").mkdir()
+    for index in range(100):  # More lines than the log's rate limit allows for other events.
+        (directory / f"pass/{index}").write_text("pixels")
+    (directory / "pass.done").touch()
+    wait_until(lambda: len(source.read_log_events("watch_file_removed")) == 101)
+    events = {event["path"]: event for event in source.read_log_events("watch_file_removed")}
+    for transfer in list_transfers(source):
+        event = events.pop(str(directory / transfer["name"]))
+        assert (event["file_id"], event["reason"]) == (transfer["file_id"], "it has the marker pass.done")
+    assert list(events) == [str(directory / "pass.done")]
+    [event] = source.read_log_events("watch_directory_removed")
+    assert event["path"] == str(directory / "pass") and "pass is finished" in event["reason"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no timestamp shows when a backdated file was written")
+def test_marker_that_its_producer_has_left_covers_no_backdated_write(fleet):
+    source, directory = start_watch(fleet, "marker")
+    (directory / "scene").write_bytes(bytes(10))
+    (directory / "scene.done").touch()
+    assert list_sizes(source, directory) == [10]
+    with (directory / "scene").open("wb", buffering=0) as writer:
+        writer.write(bytes(3))
+        os.utime(directory / "scene", (1000, 1000))
+    assert list_sizes(source, directory) == [10]

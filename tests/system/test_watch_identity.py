@@ -47,7 +47,7 @@ def test_new_contents_get_a_new_id_without_the_history(fleet):
 
 @pytest.mark.parametrize("loss", ["replacement", "restore"])
 def test_originals_are_sent_again_after_the_loss_of_the_spool(fleet, loss):
-    source, directory = add_watching_source(fleet, completion="observed")
+    source, directory = add_watching_source(fleet, completion="rename")
     spool_directory, backup_directory = fleet.directory / "source/spool", fleet.directory / "backup"
     fleet.start_nodes()
     wait_for_watch(source, directory)
@@ -91,7 +91,7 @@ def test_restore_with_whole_seconds_repeats_nothing(fleet, has_records):
     assert list_file_ids(source, directory) == file_ids and len(file_ids) == 1
 
 
-@pytest.mark.parametrize("completion", ["close", "observed"])
+@pytest.mark.parametrize("completion", ["close", "rename"])
 def test_rewrite_that_changes_no_timestamp_is_noticed(completion):
     with create_fleet(Path("/dev/shm")) as fleet:
         source, directory = add_watching_source(fleet, completion=completion)
@@ -101,12 +101,11 @@ def test_rewrite_that_changes_no_timestamp_is_noticed(completion):
         assert len(list_file_ids(source, directory)) == 1
         with (directory / "histogram").open("r+b") as output, mmap.mmap(output.fileno(), 0) as mapping:
             mapping[0] += 1
-        assert len(list_file_ids(source, directory)) == (2 if completion == "close" else 1)
-        assert source.get_report()["intake"]["watch_blocked_entries"] == (0 if completion == "close" else 1)
+        assert len(list_file_ids(source, directory)) == 2
 
 
 def test_sent_file_does_not_wait_after_a_change_of_attributes(fleet):
-    source, directory = add_watching_source(fleet, completion="observed")
+    source, directory = add_watching_source(fleet, completion="rename")
     source.start()
     wait_for_watch(source, directory)
     write_and_rename(directory / "scene", b"pixels")

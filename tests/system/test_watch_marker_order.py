@@ -4,8 +4,7 @@ import signal
 
 import pytest
 from local_fleet import TENANT, wait_until
-from test_watch_declarations import start_watch
-from watching import list_transfers, wait_for_names, wait_for_watch
+from watching import list_transfers, start_watch, wait_for_names, wait_for_watch
 
 
 def find_transfers(source, name):

@@ -10,10 +10,8 @@ import pytest
 from fat_status import FAT_MODE, make_fat_environment
 from fleet_operator import configure_commanded_fleet, start_commanded_fleet
 from local_fleet import TENANT, wait_until
-from test_watch_declarations import list_sizes, start_watch
-from test_watch_temporary_names import start_watch_with_mount
-from unix_users import needs_mounts
-from watching import add_watching_source, wait_for_entries, wait_for_names, wait_for_watch, write_and_rename
+from watching import (add_watching_source, list_sizes, start_watch, wait_for_entries, wait_for_names, wait_for_watch,
+                      write_and_rename)
 
 FAT_EPOCH_S = 315_532_800
 
@@ -46,22 +44,6 @@ def wait_for_birth_tick():
     wait_until(lambda: time.time() > start_time + 0.03)
 
 
-def test_marker_covers_only_earlier_backdated_files(fleet, fat_environment):
-    source, directory = start_fat_watch(fleet, fat_environment, "marker")
-    source.stop()
-    write_fat_file(directory / "earlier", 5, is_backdated=True)
-    write_fat_file(directory / ".done", 0)
-    wait_for_birth_tick()
-    write_fat_file(directory / "later", 3, is_backdated=True)
-    source.start()
-    assert list_sizes(source, directory) == [5]
-    write_fat_file(directory / "last", 7, is_backdated=True)
-    assert list_sizes(source, directory) == [5]
-    (directory / ".done").unlink()
-    write_fat_file(directory / ".done", 0)
-    assert list_sizes(source, directory) == [3, 5, 7]
-
-
 @pytest.mark.parametrize("time_s", [0, pytest.param(10**9, marks=pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="no timestamp shows when a backdated file was last written"))])
 def test_marker_does_not_cover_a_later_backdated_write(fleet, fat_environment, time_s):
@@ -78,34 +60,17 @@ def test_marker_does_not_cover_a_later_backdated_write(fleet, fat_environment, t
     assert list_sizes(source, directory) == []
 
 
-@pytest.mark.parametrize("keeps_times", [False, True])
-def test_rename_of_rsync_counts_only_with_the_original_time(fleet, fat_environment, keeps_times):
-    source, directory = start_fat_watch(fleet, fat_environment, "observed")
-    write_fat_file(directory / ".scene.Ab3xYz", 5, is_backdated=keeps_times)
-    (directory / ".scene.Ab3xYz").rename(directory / "scene")
-    assert list_sizes(source, directory) == [5] * keeps_times
-
-
-@needs_mounts
 @pytest.mark.parametrize("zone_offset_s", [0, -7200])
 def test_file_with_the_earliest_time_of_fat_waits(fleet, zone_offset_s):
-    source, directory = start_watch_with_mount(fleet, "")  # The node knows as little of ramfs as of FAT.
+    source, directory = start_watch(fleet)
     write_and_rename(directory / "scene", bytes(3), (FAT_EPOCH_S + zone_offset_s) * 10**9)
     assert "rsync gives a partial file" in wait_for_entries(source, "waiting", ["scene"])["scene"]
     assert list_sizes(source, directory) == []
 
 
-def test_file_of_1980_is_sent_from_a_volume_that_stores_earlier_times(fleet):
-    source, directory = start_watch(fleet)
-    if subprocess.check_output(["stat", "-f", "--format=%T", directory]).strip() not in (b"ext2/ext3", b"tmpfs"):
-        pytest.skip("needs ext4 or tmpfs")
-    write_and_rename(directory / "scene", bytes(3), FAT_EPOCH_S * 10**9)
-    assert list_sizes(source, directory) == [3]
-
-
 @pytest.mark.parametrize("is_replaced", [False, True])
 def test_rename_outlasts_a_new_mount(fleet, fat_environment, is_replaced):
-    source, directory = start_fat_watch(fleet, fat_environment, "observed")
+    source, directory = start_fat_watch(fleet, fat_environment, "rename")
     path = directory / "scene"
     write_fat_file(directory / "scene.tmp", 5, is_backdated=True)
     with open(directory / "scene.tmp", "ab"):  # The writer keeps the file from being sent before the restart.
@@ -119,7 +84,7 @@ def test_rename_outlasts_a_new_mount(fleet, fat_environment, is_replaced):
         os.utime(path, ns=(time_ns, time_ns))
     source.environment["INODE_OFFSET"] = "1000"
     source.start()
-    assert list_sizes(source, directory) == ([] if is_replaced else [5])
+    assert list_sizes(source, directory) == [5]
 
 
 def test_declaration_omits_a_backdated_file_that_follows_its_signature(fleet, fat_environment):

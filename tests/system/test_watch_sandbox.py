@@ -29,7 +29,7 @@ def test_sandboxed_watch_that_a_change_adds_removes_its_files(fleet: LocalFleet)
     operator = start_commanded_fleet(fleet)
     source = fleet.nodes["source"]
     directory.mkdir()
-    source.settings["watch"] = [{"directory": directory, "tenant": TENANT, "move": True, "rescan_s": 1}]
+    source.settings["watch"] = [{"directory": directory, "tenant": TENANT, "move": True, "settle_s": 0.1}]
     assert source.reload().status == 409
     command_id = operator.queue_command("set", "source", "log.level=debug")
     restart_after_exit(source)

@@ -1,5 +1,6 @@
 """Sets up a watched directory, and reads its results."""
 
+import hashlib
 import os
 import signal
 import subprocess
@@ -42,6 +43,24 @@ def write_and_rename(path: Path, contents: bytes, modification_time_ns: int | No
     if modification_time_ns is not None:
         os.utime(temporary_path, ns=(modification_time_ns, modification_time_ns))
     temporary_path.rename(path)
+
+
+def write_checksums(marker_path: Path, *names: str) -> None:
+    """Lists the files `names`, which are relative to the marker, as sha256sum does."""
+    lines = (f"{hashlib.sha256((marker_path.parent / name).read_bytes()).hexdigest()}  {name}\n" for name in names)
+    write_and_rename(marker_path, "".join(lines).encode())
+
+
+def start_watch(fleet: LocalFleet, completion: str = "rename", **settings: object) -> tuple[Node, Path]:
+    source, directory = add_watching_source(fleet, completion=completion, **settings)
+    source.start()
+    wait_for_watch(source, directory)
+    return source, directory
+
+
+def list_sizes(source: Node, directory: Path) -> list[int]:
+    wait_for_watch(source, directory)
+    return sorted(transfer["size_bytes"] for transfer in list_transfers(source))
 
 
 def list_transfers(source: Node) -> Any:

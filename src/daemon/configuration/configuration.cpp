@@ -105,6 +105,35 @@ void read_operations(ConfigurationTable& table, NodeConfiguration& configuration
   if (settings.upload_directory) reject_overlap(table, "upload_directory", *settings.upload_directory, configuration);
 }
 
+Result<CompletionMode> parse_completion(std::string_view text) {
+  return parse_enum<CompletionMode>("completion", kCompletionModeNames, text).map_error([&](Error error) {
+    error.message = fmt::format(R"(completion is {:?}; expected "checksum", "rename", "marker" or "close")", text);
+    return error;
+  });
+}
+
+/// A command can set a key of the top level, but none of a [[watch]]. "MODE" applies to each watch without a mode, and
+/// "DIRECTORY=MODE" to that watch in any case.
+void read_watch_completion(ConfigurationTable& root, std::vector<WatchSettings>& watches) {
+  for (const std::string& text : root.get_strings("watch_completion").value_or(std::vector<std::string>())) {
+    const std::size_t separator = text.rfind('=');
+    const Result<CompletionMode> mode = parse_completion(text.substr(separator + 1));
+    if (!mode) return root.reject_key("watch_completion", mode.error().message);
+    if (separator == std::string::npos) {
+      for (WatchSettings& watch : watches) {
+        if (watch.completion == CompletionMode::Unset) watch.completion = *mode;
+      }
+      continue;
+    }
+    const fs::path directory = fs::path(root.resolve_path(text.substr(0, separator))) / "";
+    const auto watch =
+        std::ranges::find(watches, directory, [](const auto& entry) { return fs::path(entry.directory) / ""; });
+    if (watch == watches.end())
+      return root.reject_key("watch_completion", fmt::format("no watch has the directory {}", directory.string()));
+    watch->completion = *mode;
+  }
+}
+
 void read_watch(ConfigurationTable& table, NodeConfiguration& configuration) {
   table.require_keys({"directory", "tenant"});
   WatchSettings watch{.tenant = table.get_string("tenant").value_or("")};
@@ -112,16 +141,13 @@ void read_watch(ConfigurationTable& table, NodeConfiguration& configuration) {
     table.reject_key("tenant", valid.error().message);
   watch.priority = table.get_parsed("priority", parse_priority).value_or(watch.priority);
   watch.removes_files = table.get_bool("move").value_or(false);
-  const auto parse_completion = [](std::string_view text) {
-    return parse_enum<CompletionMode>("completion", kCompletionModeNames, text);
-  };
   if (table.has_key("settle_s")) watch.completion = CompletionMode::Close;
   if (table.has_key("marker")) watch.completion = CompletionMode::Marker;
   watch.completion = table.get_parsed("completion", parse_completion).value_or(watch.completion);
   watch.marker = table.get_string("marker").value_or(watch.marker);
   if (watch.marker.find('/') != std::string::npos) table.reject_key("marker", "expected a name without a slash");
-  if (table.has_key("marker") && watch.completion != CompletionMode::Marker)
-    table.reject_key("marker", R"(this key needs completion = "marker")");
+  if (table.has_key("marker") && watch.completion != CompletionMode::Marker && !watch.needs_checksums())
+    table.reject_key("marker", R"(this key needs completion = "marker" or "checksum")");
   watch.settle_time = table.get_duration("settle_s", 1s, 0.01, 86'400).value_or(watch.settle_time);
   watch.rescan_interval = table.get_duration("rescan_s", 1s, 1, 86'400).value_or(watch.rescan_interval);
   watch.ignore_patterns = table.get_strings("ignore").value_or(watch.ignore_patterns);
@@ -170,6 +196,7 @@ void read_root(ConfigurationTable& root, NodeConfiguration& configuration, Netwo
   read_api(root, configuration);
   root.read_table("store", [&](ConfigurationTable& table) { read_store(table, configuration.store); });
   root.read_tables("watch", [&](ConfigurationTable& table) { read_watch(table, configuration); });
+  read_watch_completion(root, configuration.watches);
   root.read_table("operations", [&](ConfigurationTable& table) { read_operations(table, configuration); });
 }
 

@@ -380,9 +380,13 @@ Result<std::string> check_daemon_configuration(const std::filesystem::path& conf
                    load_supported_credentials(configuration, components));
   RETURN_IF_ERROR(check_configured_resources(configuration));
   const NodeIdentity& identity = credentials->get_identity();
-  return fmt::format("{} is valid: {} {}, ports: {}, tenants: {}, API socket: {}", configuration_path.string(),
+  std::string warnings;
+  for (const WatchSettings& watch : configuration.watches) {
+    if (const Result<> result = watch.check_completion(); !result) warnings += "\nwarning: " + result.error().message;
+  }
+  return fmt::format("{} is valid: {} {}, ports: {}, tenants: {}, API socket: {}{}", configuration_path.string(),
                      to_string(identity.role), identity.name, configuration.node.ports.size(),
-                     configuration.node.policy->size(), configuration.api.socket_path);
+                     configuration.node.policy->size(), configuration.api.socket_path, warnings);
 }
 
 }  // namespace crossflow

@@ -22,6 +22,8 @@ constexpr std::string_view kLevelNames[] = {"debug", "info", "warning", "error"}
 constexpr std::string_view kFormatNames[] = {"text", "json"};
 constexpr Duration kLineInterval = 1s;
 constexpr int kBurstLines = 20;
+/// These record the deletion of users' files, so the rate limit does not apply.
+constexpr std::string_view kUnlimitedEvents[] = {"watch_file_removed", "watch_directory_removed"};
 constexpr std::size_t kMaxQueuedBytes = 1 << 20;
 constexpr Duration kBlockedWriteTimeout = 3s;
 constexpr std::size_t kRecentLinesPerLevel = 256;
@@ -152,7 +154,8 @@ void log_event(LogLevel level, std::string_view event, std::initializer_list<Log
   const std::scoped_lock lock(log_mutex);
   EventLimiter& limiter = limiters[std::string(event)];
   const TimePoint now = TimePoint::clock::now();
-  if (limiter.virtual_time > now + (kBurstLines - 1) * kLineInterval) {
+  if (limiter.virtual_time > now + (kBurstLines - 1) * kLineInterval &&
+      std::ranges::count(kUnlimitedEvents, event) == 0) {
     ++limiter.suppressed_count;
     return;
   }

@@ -27,8 +27,8 @@ void DirectoryWatcher::add_report(NodeReport& report) const {
 void DirectoryWatcher::run_sessions(const std::stop_token& stop_token) {
   pthread_setname_np(pthread_self(), "watcher");
   do {
-    const Result<> result =
-        run_watch_session(settings_, environment_, status_, stop_token, [this] { faults_.record_result("watch", {}); });
+    const Result<> result = run_watch_session(settings_, environment_, status_, stop_token,
+                                              [this] { faults_.record_result("watch", settings_.check_completion()); });
     faults_.record_result("watch", result);
     if (std::optional<DeclarationRequest> request = result ? std::nullopt : status_.take_request())
       request->file_count.set_value(make_error(ErrorCode::NotFound, "{}", result.error().message));

@@ -2,21 +2,17 @@
 
 #include <fcntl.h>
 #include <fnmatch.h>
+#include <strings.h>
 
 #include "api/common/guarded_file.hpp"
 #include "api/common/trusted_path.hpp"
+#include "daemon/runtime/log.hpp"
 
 namespace crossflow {
 namespace {
 
-constexpr Duration kFatResolution = 2s;
-
-/// Since Linux 5.19, FAT has one timestamp for both.
-bool may_be_fat_times(Duration modification_time, Duration change_time) {
-  return modification_time == change_time && change_time % kFatResolution == 0s;
-}
-
-Duration convert_timestamp(const statx_timestamp& time) { return to_duration(timespec{time.tv_sec, time.tv_nsec}); }
+constexpr std::string_view kChecksumSuffixes[] = {".sha256", ".sha256sum", "sha256sums", "sha256sums.txt",
+                                                  "sha256sum.txt"};
 
 Result<FileDescriptor> open_parent_directory(const WatchSettings& settings, std::string_view name) {
   return open_canonical_directory(fmt::format("{}/{}", settings.directory, get_parent_name(name)));
@@ -33,6 +29,17 @@ bool matches_ignore_patterns(const WatchSettings& settings, std::string_view nam
   return is_match;
 }
 
+std::optional<std::size_t> find_marker_suffix_length(const WatchSettings& settings, std::string_view name) {
+  if (!settings.needs_checksums() && settings.completion != CompletionMode::Marker) return std::nullopt;
+  if (name.ends_with(settings.marker)) return settings.marker.size();
+  for (const std::string_view suffix : kChecksumSuffixes) {
+    if (settings.needs_checksums() && name.size() >= suffix.size() &&
+        strncasecmp(&name[name.size() - suffix.size()], suffix.data(), suffix.size()) == 0)
+      return suffix.size();
+  }
+  return std::nullopt;
+}
+
 }  // namespace
 
 std::optional<struct stat> read_entry_status(const WatchSettings& settings, const std::string& name) {
@@ -44,40 +51,12 @@ std::optional<struct stat> read_entry_status(const WatchSettings& settings, cons
   return status;
 }
 
-std::optional<FileTimes> read_file_times(const WatchSettings& settings, const std::string& name) {
-  return read_file_times(settings.directory + '/' + name);
-}
-
-std::optional<FileTimes> read_file_times(const std::string& path) {
-  struct statx status{};
-  if (statx(AT_FDCWD, path.c_str(), AT_SYMLINK_NOFOLLOW, STATX_BASIC_STATS | STATX_BTIME, &status) != 0 ||
-      !S_ISREG(status.stx_mode))
-    return std::nullopt;
-  FileTimes times{std::nullopt, convert_timestamp(status.stx_mtime), convert_timestamp(status.stx_ctime),
-                  convert_timestamp(status.stx_atime)};
-  if ((status.stx_mask & STATX_BTIME) != 0) times.birth_time = convert_timestamp(status.stx_btime);
-  const Duration birth_time = times.birth_time.value_or(times.change_time);
-  // A birth that is ahead of the clock precedes a backward step.
-  times.is_backdated = may_be_fat_times(times.modification_time, times.change_time) &&
-                       birth_time >= times.change_time + kFatResolution &&
-                       birth_time <= std::chrono::system_clock::now().time_since_epoch() + kMaxClockSkew;
-  if (times.is_backdated) times.change_time = birth_time - birth_time % kFatResolution;
-  return times;
-}
-
-std::optional<Digest> compute_stable_fingerprint(const WatchSettings& settings, const std::string& name,
-                                                 const struct stat& status) {
-  if (!may_be_fat_times(to_duration(status.st_mtim), to_duration(status.st_ctim))) return std::nullopt;
-  const std::optional<FileTimes> times = read_file_times(settings, name);
-  if (!times || !times->birth_time) return std::nullopt;
-  struct stat stable_status = status;
-  stable_status.st_ino = 0;
-  return compute_fingerprint(fmt::format("/born at {} /{}", times->birth_time->count(), name), stable_status);
-}
-
-bool remove_empty_directory(const WatchSettings& settings, const std::string& name) {
+bool remove_empty_directory(const WatchSettings& settings, const std::string& name, std::string_view reason) {
   const Result<FileDescriptor> parent = open_parent_directory(settings, name);
-  return parent && unlinkat(parent->get(), std::string(get_last_component(name)).c_str(), AT_REMOVEDIR) == 0;
+  if (!parent || unlinkat(parent->get(), std::string(get_last_component(name)).c_str(), AT_REMOVEDIR) != 0)
+    return false;
+  log_event(LogLevel::Info, "watch_directory_removed", {{"path", settings.directory + '/' + name}, {"reason", reason}});
+  return true;
 }
 
 bool is_ignored(const WatchSettings& settings, std::string_view name) {
@@ -90,9 +69,10 @@ bool is_ignored_directory(const WatchSettings& settings, std::string_view name) 
 }
 
 std::optional<std::string> find_marker_target(const WatchSettings& settings, std::string_view name) {
-  if (!settings.accepts_markers() || !name.ends_with(settings.marker)) return std::nullopt;
+  const std::optional<std::size_t> suffix_length = find_marker_suffix_length(settings, name);
+  if (!suffix_length || find_path_before_removal(name)) return std::nullopt;
   const bool has_ignored_name = matches_ignore_patterns(settings, name);
-  name.remove_suffix(settings.marker.size());
+  name.remove_suffix(*suffix_length);
   // ".pass.done" is a temporary name of "pass.done".
   if (has_ignored_name && !get_last_component(name).empty() && matches_ignore_patterns(settings, name))
     return std::nullopt;
@@ -100,13 +80,6 @@ std::optional<std::string> find_marker_target(const WatchSettings& settings, std
   if (const std::string_view component = get_last_component(name); component == "." || component == "..")
     return std::nullopt;
   return std::string(name);
-}
-
-std::string_view get_last_component(std::string_view name) { return name.substr(name.rfind('/') + 1); }
-
-std::string_view get_parent_name(std::string_view name) {
-  const std::size_t separator = name.rfind('/');
-  return separator == std::string_view::npos ? "" : name.substr(0, separator);
 }
 
 }  // namespace crossflow

@@ -1,13 +1,6 @@
 #include "satellite/watch/file_ids.hpp"
 
 namespace crossflow {
-namespace {
-
-std::string hash_identity(std::string_view identity) {
-  return to_hex(compute_sha256(as_byte_view(identity))).substr(0, kWatchedFileIdLength);
-}
-
-}  // namespace
 
 Digest compute_fingerprint(std::string_view name, const struct stat& status) {
   const FileVersion version = FileVersion::from_status(status);
@@ -22,13 +15,9 @@ Digest compute_version_key(std::string_view name, const struct stat& status) {
 
 std::string derive_file_id(std::string_view node_name, std::string_view path, Duration modification_time,
                            const Digest& content_hash) {
-  return hash_identity(fmt::format("{}\n{}\n{}\n{}", node_name, path, modification_time.count(), to_hex(content_hash)));
-}
-
-std::string derive_legacy_file_id(std::string_view node_name, std::string_view name, const FileVersion& version,
-                                  const std::optional<Digest>& content_hash) {
-  return hash_identity(fmt::format("{}\n{}\n{}\n{}{}", node_name, name, version.size, version.modification_time.count(),
-                                   content_hash ? to_hex(*content_hash) : ""));
+  const std::string key =
+      fmt::format("{}\n{}\n{}\n{}", node_name, path, modification_time.count(), to_hex(content_hash));
+  return to_hex(compute_sha256(as_byte_view(key))).substr(0, kWatchedFileIdLength);
 }
 
 }  // namespace crossflow

@@ -22,8 +22,4 @@ Digest compute_version_key(std::string_view name, const struct stat& status);
 std::string derive_file_id(std::string_view node_name, std::string_view path, Duration modification_time,
                            const Digest& content_hash);
 
-/// Returns the ID that versions up to 0.2.0 gave the file. They added `content_hash` if other contents had the ID.
-std::string derive_legacy_file_id(std::string_view node_name, std::string_view name, const FileVersion& version,
-                                  const std::optional<Digest>& content_hash = std::nullopt);
-
 }  // namespace crossflow

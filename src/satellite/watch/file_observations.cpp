@@ -1,5 +1,6 @@
 #include "satellite/watch/file_observations.hpp"
 
+#include <fcntl.h>
 #include <sys/stat.h>
 
 #include "satellite/watch/entry_rules.hpp"
@@ -7,13 +8,13 @@
 namespace crossflow {
 
 std::optional<WallTime> FileObservations::observe_file(const std::string& path) {
-  struct stat status{};
-  if (lstat(path.c_str(), &status) != 0) return std::nullopt;
-  WallTime change_time(status.st_ctim.tv_sec * 1s + status.st_ctim.tv_nsec * 1ns);
-  if (const auto times = status.st_ctim.tv_nsec == 0 ? read_file_times(path) : std::nullopt;
-      times && times->is_backdated)
-    change_time = WallTime(times->birth_time.value_or(Duration()));
-  const Observation current{{status.st_ino, status.st_size, change_time}, TimePoint::clock::now()};
+  struct statx status{};
+  if (statx(AT_FDCWD, path.c_str(), AT_SYMLINK_NOFOLLOW, STATX_BASIC_STATS | STATX_BTIME, &status) != 0)
+    return std::nullopt;
+  const auto to_time = [](const statx_timestamp& time) { return WallTime(time.tv_sec * 1s + time.tv_nsec * 1ns); };
+  // FAT reports the modification time as the change time, so a producer can set it to before the birth.
+  const WallTime change_time = std::max(to_time(status.stx_ctime), to_time(status.stx_btime));
+  const Observation current{{status.stx_ino, status.stx_size, change_time}, TimePoint::clock::now()};
   const std::scoped_lock lock(mutex_);
   Observation& observation = observations_.try_emplace(path, current).first->second;
   if (observation.version != current.version) observation = current;
@@ -27,9 +28,7 @@ void FileObservations::erase_file(const std::string& path) {
 
 void FileObservations::erase_files(const std::string& prefix) {
   const std::scoped_lock lock(mutex_);
-  for (auto entry = observations_.lower_bound(prefix);
-       entry != observations_.end() && entry->first.starts_with(prefix);)
-    entry = observations_.erase(entry);
+  erase_prefixed_entries(observations_, prefix);
 }
 
 }  // namespace crossflow

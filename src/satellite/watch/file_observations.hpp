@@ -14,7 +14,7 @@ namespace crossflow {
 class FileObservations {
  public:
   /// Blocks. Returns a time, by the current wall clock, since which the file has not changed: its change time, or the
-  /// first call for this version if that is earlier. Returns nullopt if lstat() fails.
+  /// first call for this version if that is earlier. Returns nullopt if statx() fails.
   std::optional<WallTime> observe_file(const std::string& path);
   void erase_file(const std::string& path);
   /// Erases each file whose path starts with `prefix`.
@@ -22,7 +22,7 @@ class FileObservations {
 
  private:
   struct Observation {
-    std::tuple<std::uint64_t, std::int64_t, WallTime> version;  // The inode number, size and change time.
+    std::tuple<std::uint64_t, std::uint64_t, WallTime> version;  // The inode number, size and change time.
     TimePoint first_time;
   };
 

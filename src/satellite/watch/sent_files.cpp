@@ -1,6 +1,7 @@
 #include "satellite/watch/sent_files.hpp"
 
 #include "daemon/runtime/log.hpp"
+#include "satellite/watch/legacy_file_id.hpp"
 
 namespace crossflow {
 namespace {
@@ -26,7 +27,8 @@ std::optional<SentVersion> SentFiles::find_version(const std::string& name, cons
   }
   // Versions up to 0.2.0 recorded only the fingerprint.
   if (!has_fingerprint(compute_fingerprint(name, status))) return std::nullopt;
-  SentVersion version{derive_legacy_file_id(node_name_, name, FileVersion::from_status(status))};
+  const FileVersion file = FileVersion::from_status(status);
+  SentVersion version{derive_legacy_file_id(node_name_, name, file.size, file.modification_time)};
   add_file(name, status, version);
   return version;
 }

@@ -9,22 +9,23 @@
 
 namespace crossflow {
 
-/// How a producer shows that a file is finished. A file with a known writer is unfinished in every mode.
+/// How a producer states that a file is finished (satellite/watch/completion_rules.hpp).
 enum class CompletionMode : std::uint8_t {
-  Observed,  ///< The running node sees it rename the file, or it creates a marker.
-  Close,     ///< It closes the file and leaves it unchanged for settle_time.
+  Unset,     ///< As Checksum, with a fault. The name is that of the default up to 0.3.0.
+  Checksum,  ///< It writes a marker with the file's SHA-256.
   Rename,    ///< It gives a file a name that is not ignored only once the file is finished.
-  Marker     ///< It creates a marker afterwards (satellite/watch/entry_rules.hpp).
+  Marker,    ///< It creates a marker afterwards.
+  Close      ///< It closes the file, and leaves it unchanged for settle_time.
 };
 
-inline constexpr std::string_view kCompletionModeNames[] = {"observed", "close", "rename", "marker"};
+inline constexpr std::string_view kCompletionModeNames[] = {"observed", "checksum", "rename", "marker", "close"};
 
 struct WatchSettings {
   std::string directory;
   std::string tenant;
   Priority priority = Priority::Normal;
   bool removes_files = false;
-  CompletionMode completion = CompletionMode::Observed;
+  CompletionMode completion = CompletionMode::Unset;
   std::string marker = ".done";
   Duration settle_time = 30s;
   Duration rescan_interval = 5min;
@@ -32,8 +33,8 @@ struct WatchSettings {
   std::vector<std::string> ignore_patterns = {".*",       "*.tmp",    "*.part",   "*.partial",  "*~",
                                               "!.zarray", "!.zattrs", "!.zgroup", "!.zmetadata"};
 
-  [[nodiscard]] bool accepts_markers() const {
-    return completion == CompletionMode::Observed || completion == CompletionMode::Marker;
+  [[nodiscard]] bool needs_checksums() const {
+    return completion == CompletionMode::Unset || completion == CompletionMode::Checksum;
   }
 
   /// A failure stops only the watch, because a satellite that does not start cannot be reached.
@@ -44,6 +45,15 @@ struct WatchSettings {
                         "the ignore pattern {:?} has a slash, but is compared with one name at a time", pattern);
     }
     return {};
+  }
+
+  /// A failure is a fault of the running watch.
+  [[nodiscard]] Result<> check_completion() const {
+    if (completion != CompletionMode::Unset) return {};
+    return make_error(ErrorCode::InvalidArgument,
+                      "set the key completion of {} to checksum, rename, marker or close, or run 'crossflow fleet set "
+                      "NODE watch_completion=MODE'; until then it takes only files with a checksum marker",
+                      directory);
   }
 };
 

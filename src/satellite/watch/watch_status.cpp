@@ -9,10 +9,9 @@
 namespace crossflow {
 namespace {
 
-constexpr const char* kStateNames[] = {"rejected", "waiting", "waiting", "waiting", "ignored"};
-constexpr LogLevel kStateLevels[] = {LogLevel::Error, LogLevel::Info, LogLevel::Warning, LogLevel::Warning,
-                                     LogLevel::Info};
-constexpr std::array kWaitingStates = {EntryState::Waiting, EntryState::Undeclared, EntryState::Ambiguous};
+constexpr const char* kStateNames[] = {"rejected", "waiting", "waiting", "ignored"};
+constexpr LogLevel kStateLevels[] = {LogLevel::Error, LogLevel::Info, LogLevel::Warning, LogLevel::Info};
+constexpr std::array kWaitingStates = {EntryState::Waiting, EntryState::Blocked};
 /// An idle watch looks for a request each second.
 constexpr Duration kRequestTimeout = 3s;
 
@@ -55,16 +54,13 @@ void WatchStatus::erase_entry(std::string_view name) {
 void WatchStatus::erase_entries(const std::string& prefix) {
   observations.erase_files(directory_ + '/' + prefix);
   const std::scoped_lock lock(mutex_);
-  for (Reasons& reasons : reasons_) {
-    for (auto entry = reasons.lower_bound(prefix); entry != reasons.end() && entry->first.starts_with(prefix);)
-      entry = reasons.erase(entry);
-  }
+  for (Reasons& reasons : reasons_) erase_prefixed_entries(reasons, prefix);
 }
 
-bool WatchStatus::has_rejected_entry(const std::string& name, const std::string& excluded_name) const {
+bool WatchStatus::has_blocked_entry(const std::string& name, const std::string& excluded_name) const {
   const std::scoped_lock lock(mutex_);
   return has_entry_within(reasons_[to_index(EntryState::Rejected)], name, excluded_name) ||
-         has_entry_within(reasons_[to_index(EntryState::Ambiguous)], name, excluded_name);
+         has_entry_within(reasons_[to_index(EntryState::Blocked)], name, excluded_name);
 }
 
 std::vector<std::string> WatchStatus::list_names() const {
@@ -119,9 +115,7 @@ std::map<std::string, Digest> WatchStatus::select_files(const DeclarationRequest
 WatchReport WatchStatus::get_report() const {
   const std::scoped_lock lock(mutex_);
   WatchReport report{directory_, tenant_, pending_count,
-                     reasons_[to_index(EntryState::Rejected)].size() +
-                         reasons_[to_index(EntryState::Undeclared)].size() +
-                         reasons_[to_index(EntryState::Ambiguous)].size(),
+                     reasons_[to_index(EntryState::Rejected)].size() + reasons_[to_index(EntryState::Blocked)].size(),
                      reasons_[to_index(EntryState::Ignored)].size()};
   for (std::size_t index = 0; index < reasons_.size(); ++index) {
     for (const auto& [name, reason] : reasons_[index] | std::views::take(kMaxListedEntries))

@@ -16,11 +16,10 @@
 namespace crossflow {
 
 enum class EntryState : std::uint8_t {
-  Rejected,    ///< It needs an operator. Each scan tries it again.
-  Waiting,     ///< Its producer has not finished it.
-  Undeclared,  ///< As Waiting, but it needs an operator if its producer neither renames nor marks it.
-  Ambiguous,   ///< Its marker may be older than its contents, so it needs a new marker or an operator.
-  Ignored      ///< It matches an ignore pattern, or is an empty directory.
+  Rejected,  ///< It needs an operator. Each scan tries it again.
+  Waiting,   ///< Its producer has not finished it.
+  Blocked,   ///< As Waiting, but the disk shows a failed copy or a missing setting, so the alert counts it.
+  Ignored    ///< It matches an ignore pattern, or is an empty directory.
 };
 
 /// An operator's statement that the waiting files at or below `path` are finished, if `is_selected` accepts their
@@ -46,8 +45,8 @@ class WatchStatus {
   void erase_entry(std::string_view name);
   /// Erases each entry whose name starts with `prefix`.
   void erase_entries(const std::string& prefix);
-  /// Also counts an Ambiguous entry. Considers `name` and the entries below it, except `excluded_name`.
-  [[nodiscard]] bool has_rejected_entry(const std::string& name, const std::string& excluded_name) const;
+  /// Also counts a Rejected entry. Considers `name` and the entries below it, except `excluded_name`.
+  [[nodiscard]] bool has_blocked_entry(const std::string& name, const std::string& excluded_name) const;
   [[nodiscard]] std::vector<std::string> list_names() const;
   [[nodiscard]] WatchReport get_report() const;
   /// Passes a DeclarationRequest to the watch, and blocks until the declarations are durable. Returns their number.
@@ -74,7 +73,7 @@ class WatchStatus {
   const std::string directory_;
   const std::string tenant_;
   mutable std::mutex mutex_;
-  std::array<Reasons, 5> reasons_;  // By state and name.
+  std::array<Reasons, 4> reasons_;  // By state and name.
   std::optional<DeclarationRequest> request_;
   std::optional<std::set<std::string>> omitted_names_;  // Of the waiting files; set during select_files().
 };

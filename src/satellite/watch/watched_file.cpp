@@ -6,16 +6,16 @@
 
 #include "api/common/local_file.hpp"
 #include "base/crypto/sha256.hpp"
-#include "satellite/watch/entry_rules.hpp"
+#include "daemon/runtime/log.hpp"
+#include "satellite/watch/legacy_file_id.hpp"
 
 namespace crossflow {
 namespace {
 
-WatchOrigin make_origin(const WatchSettings& settings, const std::string& name) {
+WatchOrigin make_origin(const WatchSettings& settings, const WatchedFile& file) {
   WatchOrigin origin;
   std::memcpy(&origin.watch_id, compute_watch_digest(settings).data(), sizeof(origin.watch_id));
-  if (const std::optional<std::string> target = find_marker_target(settings, name))
-    origin.target_length = static_cast<std::uint32_t>(target->size());
+  if (file.covered_name) origin.target_length = static_cast<std::uint32_t>(file.covered_name->size());
   return origin;
 }
 
@@ -27,29 +27,35 @@ class Submission {
         environment_(environment),
         file_(file),
         reader_(reader),
-        guard_(reader, [&file] { return file.presumed_writer; }),
+        guard_(reader, [this] { return presume_writer_state(); }),
         stop_token_(stop_token),
         version_(version),
         request_{.tenant = settings.tenant,
                  .name = file.name,
                  .priority = settings.priority,
                  .size = version.size,
-                 .origin = make_origin(settings, file.name)} {}
+                 .origin = make_origin(settings, file)} {}
 
   Result<WatchOutcome> run() {
     if (const Result<> finished = guard_.check_finished(); !finished) {
       if (guard_.get_writer_state() != WriterState::Unknown) return WatchOutcome::Unfinished;
-      return make_error(ErrorCode::Conflict, R"({}; grant that capability, or set completion to "rename" or "marker")",
+      return make_error(ErrorCode::Conflict, R"({}; grant that capability, or set another completion than "close")",
                         finished.error().message);
     }
     const Result<> removable = settings_.removes_files ? guard_.check_removable() : Result<>();
     const bool removes_file = settings_.removes_files && removable;
     const Result<WatchOutcome> outcome = submit_contents(removes_file);
     if (!outcome) return guard_.check_finished() ? outcome : WatchOutcome::Unfinished;
-    if (outcome == WatchOutcome::Undeclared) return outcome;
+    if (outcome == WatchOutcome::Unstated) return outcome;
     const Result<> removal = removes_file ? guard_.remove_file() : removable;
-    if (removal) return outcome;
-    return make_error(ErrorCode::Io, "it was sent, but not removed: {}", removal.error().message);
+    if (!removal) return make_error(ErrorCode::Io, "it was sent, but not removed: {}", removal.error().message);
+    if (removes_file) {
+      log_event(LogLevel::Info, "watch_file_removed",
+                {{"path", reader_.get_path()},
+                 {"file_id", outcome == WatchOutcome::Skipped ? "" : request_.file_id.value_or("")},
+                 {"reason", file_.statement ? file_.statement->reason : "the spool had accepted its contents"}});
+    }
+    return outcome;
   }
 
  private:
@@ -58,6 +64,11 @@ class Submission {
     bool was_accepted = false;
     bool was_delivered = false;
   };
+
+  /// Applies if the kernel grants no lease. Except with Close, the producer's statement suffices.
+  [[nodiscard]] WriterState presume_writer_state() const {
+    return settings_.completion == CompletionMode::Close ? WriterState::Unknown : WriterState::Absent;
+  }
 
   /// The satellite's history shows that a file was delivered, but not that the store still has it. The history can
   /// therefore save a transfer, but never justifies a removal.
@@ -73,7 +84,12 @@ class Submission {
     }
     const Digest content_hash = file_.content_hash.value_or(Digest{});
     ASSIGN_OR_RETURN(const FileIdSelection selection, select_file_id(content_hash));
-    if (!selection.was_accepted && !file_.is_declared) return WatchOutcome::Undeclared;
+    const bool is_stated = file_.statement && (file_.statement->hashes.empty() ||
+                                               std::ranges::count(file_.statement->hashes, content_hash));
+    if (!is_stated) {
+      if (!selection.was_accepted) return WatchOutcome::Unstated;
+      file_.statement.reset();
+    }
     request_.file_id = selection.file_id;
     file_.sent_version = {selection.file_id, content_hash};
     if (request_.origin.target_length && request_.size == 0) return WatchOutcome::Skipped;
@@ -95,9 +111,10 @@ class Submission {
                             removes_files ? time : std::chrono::floor<std::chrono::seconds>(time), content_hash);
     };
     const std::string new_id = derive_id(settings_.removes_files);
-    std::vector<std::string> file_ids = {new_id, derive_id(!settings_.removes_files),
-                                         derive_legacy_file_id(node_name, file_.name, version_),
-                                         derive_legacy_file_id(node_name, file_.name, version_, content_hash)};
+    std::vector<std::string> file_ids = {
+        new_id, derive_id(!settings_.removes_files),
+        derive_legacy_file_id(node_name, file_.name, version_.size, version_.modification_time),
+        derive_legacy_file_id(node_name, file_.name, version_.size, version_.modification_time, content_hash)};
     std::optional<SentVersion> sent = file_.sent_version;
     if (sent) file_ids.insert(file_ids.begin(), sent->file_id);
     for (const std::string& file_id : file_ids) {
@@ -138,16 +155,21 @@ Result<std::set<std::string>> list_failed_names(const WatchEnvironment& environm
   return names;
 }
 
-Result<WatchOutcome> submit_watched_file(const WatchSettings& settings, const WatchEnvironment& environment,
-                                         WatchedFile& file, const std::stop_token& stop_token) {
-  const std::string path = settings.directory + '/' + file.name;
+Result<FileReader> open_watched_file(const WatchSettings& settings, const std::string& name) {
+  const std::string path = settings.directory + '/' + name;
   ASSIGN_OR_RETURN(FileReader reader, FileReader::open(path, O_NOFOLLOW | O_NONBLOCK));
-  const std::optional<FileVersion> version = reader.get_version();
-  if (!version || compute_fingerprint(file.name, reader.read_status()) != compute_fingerprint(file.name, file.status))
-    return WatchOutcome::Unfinished;
   // A symbolic link could lead out of the watched directory.
   if (reader.resolve_path() != path)
     return make_error(ErrorCode::InvalidArgument, "a directory of the path has been replaced");
+  return reader;
+}
+
+Result<WatchOutcome> submit_watched_file(const WatchSettings& settings, const WatchEnvironment& environment,
+                                         WatchedFile& file, const std::stop_token& stop_token) {
+  ASSIGN_OR_RETURN(FileReader reader, open_watched_file(settings, file.name));
+  const std::optional<FileVersion> version = reader.get_version();
+  if (!version || compute_fingerprint(file.name, reader.read_status()) != compute_fingerprint(file.name, file.status))
+    return WatchOutcome::Unfinished;
   RETURN_IF_ERROR(environment.protected_files.check_ordinary_file(reader));
   return Submission(settings, environment, file, reader, *version, stop_token).run();
 }

@@ -9,7 +9,7 @@
 
 #include "api/common/api_types.hpp"
 #include "api/common/protected_files.hpp"
-#include "api/common/read_lease.hpp"
+#include "satellite/watch/checksum_format.hpp"
 #include "satellite/watch/file_ids.hpp"
 #include "satellite/watch/watch_settings.hpp"
 #include "transfer/source/intake.hpp"
@@ -27,12 +27,24 @@ struct WatchEnvironment {
   std::function<Result<std::optional<SpoolRecord>>(const FileKey&)> find_record;
 };
 
+/// Why a file counts as finished.
+struct CompletionStatement {
+  std::string reason;                      ///< The log of the file's removal has it.
+  std::vector<Digest> hashes;              ///< Unless empty, the contents must have one of these.
+  std::optional<std::string> marker_name;  ///< Of the marker without checksums that covers the file.
+};
+
 struct WatchedFile {
+  WatchedFile(std::string file_name, const struct stat& file_status)
+      : name(std::move(file_name)), status(file_status) {}
+
   std::string name;    ///< Relative to the watched directory.
   struct stat status;  ///< From when the file was found to be unchanged.
-  /// What the producer's actions show. It applies if the kernel does not say whether the file has a writer.
-  WriterState presumed_writer = WriterState::Unknown;
-  bool is_declared = false;  ///< If false, only contents that the spool has accepted before are submitted.
+  /// Without one, only contents that the spool has accepted before are submitted.
+  std::optional<CompletionStatement> statement;
+  /// For a marker: a prefix of its name. It leaves the satellite after the earlier files at or below that.
+  std::optional<std::string> covered_name;
+  std::vector<ChecksumLine> listed_files;  ///< For a checksum marker.
   /// What was accepted with the file's version key. A submission sets it to what it has submitted.
   std::optional<SentVersion> sent_version;
   bool is_lost = false;  ///< The spool may have lost sent_version before its receipt.
@@ -45,7 +57,7 @@ enum class WatchOutcome : std::uint8_t {
   Duplicate,   ///< The spool had accepted this version before.
   Skipped,     ///< The file is an empty marker, or was delivered before and is to be kept.
   Unfinished,  ///< The file has a writer, or has changed.
-  Undeclared   ///< The file has new contents, and no declaration.
+  Unstated     ///< The file has new contents, to which no statement applies.
 };
 
 /// Identifies a watch across restarts. `settings.directory` must be a canonical path.
@@ -53,6 +65,9 @@ Digest compute_watch_digest(const WatchSettings& settings);
 
 /// Returns the names of the transfers whose spooled copy is damaged.
 Result<std::set<std::string>> list_failed_names(const WatchEnvironment& environment, const std::string& tenant);
+
+/// Follows no symbolic link.
+Result<FileReader> open_watched_file(const WatchSettings& settings, const std::string& name);
 
 /// Blocks. Fails with Unavailable if a stop is requested.
 Result<WatchOutcome> submit_watched_file(const WatchSettings& settings, const WatchEnvironment& environment,

@@ -12,6 +12,7 @@
 #include "satellite/service/transfer_routes.hpp"
 #include "satellite/service/transfer_service.hpp"
 #include "satellite/service/upload_journal.hpp"
+#include "satellite/watch/checksum_format.hpp"
 #include "tests/fuzz/targets/fuzz_host.hpp"
 #include "tests/fuzz/targets/fuzz_target.hpp"
 
@@ -111,6 +112,9 @@ std::vector<std::string> make_response_seeds() {
 void add_api_targets(FuzzTargets& targets) {
   targets.push_back(make_text_target("http_requests", make_request_seeds(), run_http_requests));
   targets.push_back(make_text_target("api_responses", make_response_seeds(), run_api_response));
+  const std::string hash(64, 'a');
+  targets.push_back(make_text_target("checksum_markers", {hash + " *./a\r\n\\SHA256 (b\\n) = " + hash + "\n"},
+                                     [](std::string_view text) { return parse_checksum_lines(text).has_value(); }));
 }
 
 }  // namespace crossflow

@@ -19,7 +19,7 @@ TEST_F(TemporaryFileTest, DeclarationDoesNotCoverAWriteThatFollowsItsSelection) 
   append_text("finished");
   const Digest selected_fingerprint = read_fingerprint();
   WatchStatus status(std::filesystem::path(path).parent_path(), "imaging");
-  status.record_entry(name, EntryState::Undeclared, "no rename");
+  status.record_entry(name, EntryState::Waiting, "no marker");
   const auto select_and_write = [&](const std::string& /*file_path*/) {
     append_text(" half");
     return true;

@@ -1,0 +1,88 @@
+# A watch takes a file on its producer's statement
+
+This replaces the default mode of [unfinished files](unfinished-files.md).
+
+## The problem
+
+The default mode, `observed`, took a file if the running node had seen its rename. That made the history of inotify events part of the
+decision, and each gap in that history a bug: an overflow, a restart, a directory that was not yet watched, a read between the two events of a
+rename. The fixes added three inotify instances, a model of rsync's temporary names with nine English words as exceptions, and saved orders of
+events. The watch grew by 137% to 2,795 lines, and had nine known issues, four of which released partial files.
+
+The explicit mode `rename` had none of these checks. With `move`, an interrupted `rsync --partial --times` had 2.1 of 10 MB released and removed.
+
+## The decision
+
+`find_statement()` decides a file from its name, its status, the markers and the records. An event only names an entry to examine.
+
+| Mode | Statement | What it requires of the producer |
+| --- | --- | --- |
+| `checksum` | A marker lists the file's SHA-256 | Nothing. The order of files and marker is free |
+| `rename` | The name is not ignored | No unfinished file ever has a final name |
+| `marker` | A marker exists | It writes the marker last, and removes it before it writes again |
+| `close` | No writer, and no change for `settle_s` | No longer pause |
+
+### What `rename` can mean
+
+`rsync --partial` breaks the requirement: it renames a partial file to its final name. With `--times`, it first sets the modification time to 0.
+That is a statement, and it is on the disk. So the time 0 holds a file back in every mode but `checksum`. FAT stores 1980-01-01 instead.
+
+| Option | Result |
+| --- | --- |
+| Hold the time 0 back (chosen) | The case releases and removes nothing, also across a restart. A finished file with the time 0 waits too, with an alert |
+| Hold back every time before 1980 | Simpler, but stops every file of a payload computer whose clock was never set |
+| Recognize rsync's temporary name | Needs the event, which is the design that this replaces |
+| Require a read-only mode, or an extended attribute | `rsync --perms` and `--xattrs` can copy those too, and every existing producer would stop |
+
+Without `--times`, or with `--inplace`, the partial file has the name, mode and times of a finished one. No rule can tell them apart, so only
+`checksum` is safe with any rsync. That remains a known issue of `rename` and `close`, with an expected-failure test.
+
+### The order of markers
+
+My first version dropped the order, except that a file must not be written after the marker's change time. Two reproductions of earlier bugs
+showed what that costs: `chmod -R` renews a stale marker, and so does a backward step of the clock. Both would release a partial file. So one
+comparison of timestamps stays, as a safeguard that can only hold a file back. The order by events, within a clock tick, is gone. Two things got worse:
+
+- A marker that was written before its files and then only renamed waits, with an alert. On the disk, it equals a stale marker after `chmod`.
+- A stale marker covers a write in place whose producer then backdates the file. The earlier rule caught that by the change time, and needed events to let a `chmod` pass.
+
+### Checksum markers
+
+Each line releases its own file. The marker follows once all its files are taken, so a partial marker can never release a partial file.
+
+- *All or nothing* would need one record for each marker, not each file. But one damaged file would hold back the others, and a producer that appends
+  lines would strand its marker, because the earlier files are gone.
+- *Removing the files after the marker's acceptance* needs no record, but needs space for a copy of each, so a full volume would not drain.
+- *Chosen:* rsync copies `SHA256SUMS` before the files, so an absent file is either moved or not yet there. A record, which is synced before the
+  spool can rename the file, distinguishes the two. It is erased with the marker, so an equal marker waits for its own files.
+
+My wrong guess: I looked the marker's lines up when its submission ended. The event of its removal had erased them by then, and its records stayed.
+
+### The upgrade
+
+Reading `observed` as `rename` would release the files that a marker's producer writes in place. So an unset mode takes only what a checksum
+proves. `fleet set` reaches only keys of the top level, hence `watch_completion`. It can name directories, because two producers can differ.
+The records and file IDs are unchanged, and the renames that 0.3.0 has recorded still count.
+
+### One event still counts
+
+A moving `rename` watch removes an emptied directory that arrived by a rename. The disk does not show that, and without it such directories
+accumulate. It decides no file, and a lost event leaves an empty directory.
+
+## Removed and changed tests
+
+| Test | Promise | Now |
+| --- | --- | --- |
+| `test_watch_temporary_names.py`: `test_partial_file_of_rsync_without_times_waits`, `test_change_of_mode_during_rsync_does_not_finish_its_file`, `test_partial_copy_from_below_an_ignored_directory_waits`, `test_partial_copy_from_an_unwatched_directory_waits`, `test_stalled_copy_that_was_read_waits_on_a_volume_without_birth_times`. Both `test_rename_of_rsync_counts_only_with_the_original_time` | `observed` holds a partial copy without `--times` | The mode is gone. `test_checksum_marker_holds_the_partial_file_of_any_rsync`, and for the default `test_watch_without_a_mode_takes_only_checksum_markers_and_has_a_fault`. The first name stays as an expected failure of `rename` |
+| Its other ten tests, and `test_watch_on_fuse.py` | `observed` misses no rename, and its extra inotify instances are bounded | The mode and the instances are gone. `test_statement_that_is_made_while_the_node_is_down_counts`; `test_file_is_sent_although_the_event_of_its_rename_was_dropped` now passes |
+| `test_watch_event_order.py`: the ten tests of a marker's order, and `test_read_between_the_events_of_a_rename_finishes_no_later_file` | Events order a marker and a file within one clock tick | Not promised: the producer must not write while a marker exists. Across ticks, `test_old_marker_does_not_cover_a_later_write` |
+| Its seven tests of a directory's rename, `test_rename_does_not_cover_a_write_whose_event_was_dropped`, `test_rename_does_not_cover_a_later_file_of_that_name` | A write voids an observed rename | The mode is gone |
+| Its last two tests | A directory is no marker; a slash in `ignore` | Moved to `test_watch_declarations.py` |
+| `test_partial_file_of_rsync_waits` | The time 0 waits; a marker overrules that | `test_partial_file_of_rsync_with_times_waits`, with real rsync, in three modes. A marker no longer overrules it |
+| `test_old_marker_does_not_cover_a_later_write[backdated_write]`, `test_marker_covers_only_earlier_backdated_files` (FAT) | A stale marker covers no backdated file | **Weaker.** Expected failures `test_marker_that_its_producer_has_left_covers_no_backdated_write` and `test_marker_does_not_cover_a_later_backdated_write`. `test_old_marker_does_not_cover_new_contents` for checksums |
+| `test_new_marker_counts_after_its_rename_and_through_a_change_of_mode` | Both count while the node runs | The second is `test_marker_counts_through_a_change_of_mode`, now also while the node is down. The first is **reversed:** `test_marker_that_was_written_before_its_file_is_reported` |
+| `test_file_of_1980_is_sent_from_a_volume_that_stores_earlier_times` | The volume's type decides | **Reversed:** `test_file_with_the_earliest_time_of_fat_waits` on any volume |
+| The three `test_default_watch_*` of `test_unfinished_files.py` | `observed` keeps a closed or touched file | `test_watch_without_a_mode_takes_only_checksum_markers_and_has_a_fault` |
+| `test_watch_without_a_lease_needs_a_declaration_of_the_producer` | Without a lease, `close` also takes an observed rename | That part is gone. It rejects every such file, and names the remedy |
+| `test_rewrite_that_changes_no_timestamp_is_noticed`, `test_rename_outlasts_a_new_mount`, `test_delayed_files_are_listed_and_keep_their_renames_through_a_restart` | `observed` holds a rewritten file | They run with `rename`, which sends it |
+| Other tests that used `observed` | Unchanged | They run with `rename` or `marker` |

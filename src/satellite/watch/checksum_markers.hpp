@@ -1,0 +1,63 @@
+// The contents of a tree's checksum markers, and which of their files a watch has taken.
+#pragma once
+
+#include "satellite/watch/checksum_format.hpp"
+#include "satellite/watch/fingerprint_index.hpp"
+#include "satellite/watch/watch_settings.hpp"
+
+namespace crossflow {
+
+struct ChecksumMarker {
+  Digest fingerprint{};
+  std::vector<ChecksumLine> files;  ///< By their names in the tree, without ignored ones and the marker itself.
+  std::size_t taken_count = 0;      ///< So many files at the start are known to be taken.
+};
+
+/// A marker can arrive before its files, and a moved file is absent too. Only a record distinguishes the two. A marker
+/// whose record is lost waits, and is reported, so write errors are only logged.
+class ChecksumMarkers {
+ public:
+  struct Listing {
+    std::string marker_name;
+    Digest hash{};
+  };
+
+  ChecksumMarkers(const WatchSettings& settings, FingerprintIndex records)
+      : settings_(settings), records_(std::move(records)) {}
+
+  /// Replaces the marker's previous contents. Fails with Unavailable if it is incomplete.
+  Result<> load_marker(const std::string& name);
+  void add_empty_marker(const std::string& name, const Digest& fingerprint) {
+    markers_.try_emplace(name, ChecksumMarker{fingerprint});
+  }
+  ChecksumMarker* find_marker(const std::string& name);
+  /// Forgets the markers at or below `name` that are no longer on the disk.
+  void erase_absent_markers(const std::string& name);
+  [[nodiscard]] std::vector<Listing> list_listings(const std::string& name) const;
+
+  /// Records that the file is about to be submitted. The spool can remove it before end_submission() is called.
+  void start_submission(const std::string& name);
+  /// Makes each earlier start_submission() durable.
+  void sync_records();
+  void end_submission(const std::string& name, const std::optional<Digest>& accepted_hash);
+  bool has_record(const ChecksumLine& file);
+  /// Call it once the marker is taken, so that a later one with the same lines waits for its own files.
+  void erase_records(const std::string& marker_name, const std::vector<ChecksumLine>& files);
+  /// Can drop the records that no loaded marker uses.
+  void sweep_records();
+
+ private:
+  enum class Record : std::uint8_t { None, Started, Accepted };
+
+  Record get_record(const ChecksumLine& file);
+  void set_record(const ChecksumLine& file, Record record);
+  void erase_marker(const std::string& name);
+
+  const WatchSettings& settings_;
+  FingerprintIndex records_;
+  bool needs_sync_ = false;
+  std::map<std::string, ChecksumMarker> markers_;
+  std::multimap<std::string, Listing> listings_;  // By the file's name.
+};
+
+}  // namespace crossflow
