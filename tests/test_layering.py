@@ -24,8 +24,8 @@ FLIGHT_LAYERS = [
 GROUND_LAYERS = [
     "fleet/authority fleet/contact_plan fleet/pages/common ground/database ground/s3",
     "ground/store",
-    "ground/destinations ground/ledger/release_protocol",
-    "ground/ledger/store_backends",
+    "ground/content ground/destinations ground/ledger/release_protocol",
+    "ground/catalog ground/ledger/store_backends",
     "ground/ledger/rollback_detection",
     "ground/queries",
     "ground/delivery",

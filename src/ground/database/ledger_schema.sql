@@ -16,7 +16,7 @@ INSERT INTO catalog_state VALUES (1, 1, 0, '', 0, 0) ON CONFLICT DO NOTHING;
 CREATE TABLE IF NOT EXISTS assertions (is_satisfied BIGINT NOT NULL);
 
 -- A store whose latest epoch record is not listed here has been used with another catalog.
-CREATE TABLE IF NOT EXISTS epochs (epoch BIGINT PRIMARY KEY, nonce BIGINT NOT NULL);
+CREATE TABLE IF NOT EXISTS epochs (epoch BIGINT NOT NULL, nonce BIGINT NOT NULL, PRIMARY KEY (epoch, nonce));
 
 CREATE TABLE IF NOT EXISTS stores (
   store_id BIGINT PRIMARY KEY,          -- The index in store.locations.
@@ -40,10 +40,10 @@ CREATE TABLE IF NOT EXISTS sessions (
   state TEXT NOT NULL CHECK (state IN ('open', 'fenced', 'imported', 'closed')),
   last_entry BIGINT NOT NULL,           -- A store that lacks this entry has been restored.
   settled_entry BIGINT NOT NULL,        -- The proposals up to this entry have their outcome here and in the journal.
-  claim_number BIGINT NOT NULL,         -- That of the catalog when last_entry was set.
-  renewal_count BIGINT NOT NULL         -- A collector closes a session whose count has stopped.
+  claim_number BIGINT NOT NULL          -- That of the catalog when last_entry was set.
 );
 CREATE INDEX IF NOT EXISTS unclosed_sessions ON sessions (store_id) WHERE state <> 'closed';
+CREATE INDEX IF NOT EXISTS sessions_by_recency ON sessions (store_id, claim_number);
 
 -- The proposals that are in progress. A new claim revokes the earlier ones of its file ID, but waits for a pinned one.
 CREATE TABLE IF NOT EXISTS claims (
@@ -63,8 +63,8 @@ CREATE INDEX IF NOT EXISTS claims_by_file ON claims (tenant, file_id);
 CREATE TABLE IF NOT EXISTS files (
   file_number BIGINT PRIMARY KEY,       -- Ascending, so that only the index of file IDs gets random writes.
   store_id BIGINT NOT NULL,
-  session_id BIGINT NOT NULL,           -- With proposal_number, names the proposal that won.
-  proposal_number BIGINT NOT NULL,
+  claim_number BIGINT NOT NULL,         -- With the file ID, names the proposal that won.
+  session_id BIGINT NOT NULL,
   entry_number BIGINT NOT NULL,         -- The journal entry of the proposal, or 0 once an operator has confirmed it.
   size BIGINT NOT NULL,
   accept_time BIGINT NOT NULL,
@@ -77,7 +77,7 @@ CREATE TABLE IF NOT EXISTS files (
   name TEXT NOT NULL,
   satellite TEXT NOT NULL,
   product TEXT NOT NULL,                -- Empty for a file that belongs to none.
-  metadata TEXT NOT NULL,               -- The signed JSON text, unchanged. jsonb would normalize it.
+  metadata TEXT NOT NULL,               -- A JSON object of strings.
   manifest_hash BYTEA NOT NULL,
   sha256 BYTEA NOT NULL,
   signature BYTEA NOT NULL

@@ -50,6 +50,7 @@ struct LedgerRecord {
   std::optional<LogPosition> log_position;  ///< nullopt in the records of earlier versions.
   /// Not stored. The record answers for another manifest, and its own file is lost or unresolved.
   bool lacks_publication = false;
+  std::size_t store_index = 0;  ///< Not in the JSON form. A catalog sets it to the store that holds the content.
 
   bool operator==(const LedgerRecord&) const = default;
 };

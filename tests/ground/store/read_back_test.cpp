@@ -1,5 +1,5 @@
 // Each case leaves only one of the two comparisons able to notice the damage.
-#include "ground/ledger/release_protocol/read_back.hpp"
+#include "ground/store/read_back.hpp"
 
 #include <gmock/gmock.h>
 

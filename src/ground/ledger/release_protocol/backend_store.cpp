@@ -4,11 +4,12 @@
 #include <set>
 #include <tuple>
 
-#include "ground/ledger/release_protocol/file_locks.hpp"
+#include "ground/ledger/release_protocol/hash_steps.hpp"
 #include "ground/ledger/release_protocol/product_cancellation.hpp"
-#include "ground/ledger/release_protocol/read_back.hpp"
 #include "ground/ledger/release_protocol/unresolved_markers.hpp"
 #include "ground/ledger/release_protocol/upload_cache.hpp"
+#include "ground/store/file_locks.hpp"
+#include "ground/store/read_back.hpp"
 #include "ground/store/store_identity.hpp"
 
 namespace crossflow {

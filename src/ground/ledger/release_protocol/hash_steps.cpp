@@ -19,20 +19,7 @@ constexpr std::string_view kRecordPrefix = "sha256";
 constexpr std::string_view kGroupPrefix = "steps_";
 constexpr std::size_t kGroupStepCount = 16;
 
-/// Covers everything but the chaining value that a step's output depends on.
-Digest compute_segment_id(const Digest& segment_hash, std::uint64_t offset, std::uint64_t file_size) {
-  return compute_sha256(as_byte_view(fmt::format("{}/{}/{}", to_hex(segment_hash), offset, file_size)));
-}
-
 }  // namespace
-
-std::optional<Digest> FileHashSteps::find_output(const Sha256& hash, const ContentRange& segment) const {
-  auto [position, end] = steps_.equal_range(compute_segment_id(segment.sha256, segment.offset, file_size_));
-  for (; position != end; ++position) {
-    if (position->second.input == hash.get_chaining_value()) return position->second.output;
-  }
-  return std::nullopt;
-}
 
 bool HashStepTable::has_records(const StagedFile& file) const {
   return backend_.has_free_reads() || file.get_segment_count() >= kMinRecordedSegmentCount;
@@ -69,19 +56,18 @@ std::optional<StoreRecord> HashStepTable::make_record(const Attempt& attempt, st
 
 Result<FileHashSteps> HashStepTable::load_steps(const Attempt& attempt, const StagedFile& file,
                                                 std::span<const ContentRange> segments) {
-  FileHashSteps result;
-  result.file_size_ = file.size;
+  FileHashSteps result{file.size};
   for (const ContentRange& segment : segments) {
     const Digest id = compute_segment_id(segment.sha256, segment.offset, file.size);
     const std::lock_guard lock(mutex_);
     for (const auto& steps : recent_steps_) {
       if (const auto position = steps.find({attempt.id, id}); position != steps.end()) {
-        result.steps_.emplace(id, position->second);
+        result.steps.emplace(id, position->second);
         break;
       }
     }
   }
-  if (result.steps_.size() == segments.size() || !has_records(file)) return result;
+  if (result.steps.size() == segments.size() || !has_records(file)) return result;
   ASSIGN_OR_RETURN(auto names, backend_.list_entries(attempt.get_key(kProgressArea)));
   std::vector<std::optional<std::string>> groups(names.size());
   const auto read_group = [&](std::size_t index) -> Result<> {
@@ -98,7 +84,7 @@ Result<FileHashSteps> HashStepTable::load_steps(const Attempt& attempt, const St
     if (take_field(fields, '_') != kRecordPrefix) continue;
     const auto take_digest = [&] { return parse_hex(take_field(fields, '_')).and_then(to_digest); };
     const auto [id, input, output] = std::array{take_digest(), take_digest(), take_digest()};
-    if (id && input && output) result.steps_.emplace(*id, HashStep{*input, *output});
+    if (id && input && output) result.steps.emplace(*id, HashStep{*input, *output});
   }
   return result;
 }

@@ -3,24 +3,10 @@
 
 #include <map>
 
-#include "base/crypto/sha256.hpp"
+#include "ground/store/file_hash_steps.hpp"
 #include "ground/store/store_backend.hpp"
 
 namespace crossflow {
-
-/// The steps that ground nodes have computed for one file. A step is a fact about the bytes with a given SHA-256, so it
-/// cannot become stale, and losing it only costs a read.
-class FileHashSteps {
- public:
-  /// If the step from `hash` over `segment` is known, returns its output.
-  [[nodiscard]] std::optional<Digest> find_output(const Sha256& hash, const ContentRange& segment) const;
-
- private:
-  friend class HashStepTable;
-
-  std::uint64_t file_size_ = 0;
-  std::multimap<Digest, HashStep> steps_;  // By segment ID.
-};
 
 /// Blocking and thread-safe. Keeps recent steps in memory, and usually in the store too.
 class HashStepTable {

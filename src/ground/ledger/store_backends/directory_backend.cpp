@@ -6,11 +6,11 @@
 #include "base/file_system/group_sync.hpp"
 #include "base/file_system/path_attributes.hpp"
 #include "ground/ledger/store_backends/directory_publisher.hpp"
-#include "ground/ledger/store_backends/early_read_back.hpp"
 #include "ground/ledger/store_backends/open_store.hpp"
 #include "ground/ledger/store_backends/record_pack.hpp"
 #include "ground/ledger/store_backends/segment_records.hpp"
-#include "ground/ledger/store_backends/staging_space.hpp"
+#include "ground/store/early_read_back.hpp"
+#include "ground/store/staging_space.hpp"
 
 namespace crossflow {
 namespace {

@@ -1,9 +1,9 @@
 // Moves committed attempts of a directory store to their tenants, and proves it. docs/durability.md has the invariants.
 #pragma once
 
-#include "ground/ledger/release_protocol/read_back.hpp"
 #include "ground/ledger/store_backends/publication_area.hpp"
 #include "ground/ledger/store_backends/store_origin.hpp"
+#include "ground/store/read_back.hpp"
 
 namespace crossflow {
 

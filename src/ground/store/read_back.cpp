@@ -1,4 +1,4 @@
-#include "ground/ledger/release_protocol/read_back.hpp"
+#include "ground/store/read_back.hpp"
 
 #include <utility>
 

@@ -3,7 +3,8 @@
 
 #include <map>
 
-#include "ground/ledger/release_protocol/hash_steps.hpp"
+#include "ground/store/file_hash_steps.hpp"
+#include "ground/store/store_backend.hpp"
 
 namespace crossflow {
 

@@ -1,4 +1,4 @@
-#include "ground/ledger/store_backends/early_read_back.hpp"
+#include "ground/store/early_read_back.hpp"
 
 namespace crossflow {
 namespace {

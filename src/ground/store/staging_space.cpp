@@ -1,4 +1,4 @@
-#include "ground/ledger/store_backends/staging_space.hpp"
+#include "ground/store/staging_space.hpp"
 
 #include <sys/statvfs.h>
 

@@ -1,0 +1,1 @@
+crossflow_add_module(catalog crossflow_content crossflow_database)

@@ -1,0 +1,1 @@
+crossflow_add_module(content crossflow_store crossflow_s3)

@@ -1,0 +1,490 @@
+// Below .crossflow, a blob is publishing/TENANT/ATTEMPT/NAME, and an upload is staging/TENANT/FILE_ID.ATTEMPT/. The
+// blob of an upload is a hard link, so revoking it loses no segment, and clearing staging/ harms no release.
+#include <linux/magic.h>
+#include <sys/stat.h>
+#include <sys/vfs.h>
+
+#include <atomic>
+#include <filesystem>
+#include <set>
+#include <tuple>
+
+#include "base/file_system/group_sync.hpp"
+#include "base/file_system/path_attributes.hpp"
+#include "ground/content/blob_store.hpp"
+#include "ground/store/early_read_back.hpp"
+#include "ground/store/staging_space.hpp"
+
+namespace crossflow {
+namespace {
+
+constexpr std::string_view kRevokedSuffix = "-revoked";
+constexpr const char* kOpenContentName = "/open";
+constexpr const char* kCompleteContentName = "/complete";
+/// Concurrent syncs share the commits of the volume's journal.
+constexpr std::size_t kMaxSyncThreadCount = 32;
+
+/// Names an empty file in an upload's directory, which precedes every write of the segment.
+std::string get_intent_name(std::uint32_t index, const Digest& hash) {
+  return fmt::format("{}.{}", index, to_hex(hash));
+}
+
+class DirectoryBlobStore final : public BlobStore {
+ public:
+  DirectoryBlobStore(FileSystem& file_system, std::string root, const DeliveryStoreSettings& settings)
+      : file_system_(file_system),
+        root_(std::move(root)),
+        names_(settings.seed),
+        content_handler_(*settings.content_handler) {}
+
+  [[nodiscard]] std::string get_location() const override { return root_; }
+  [[nodiscard]] bool is_remote() const override { return false; }
+  [[nodiscard]] std::size_t get_max_caller_count() const override { return is_posix_ ? kMaxSyncThreadCount : 1; }
+
+  Result<> create_store() override {
+    RETURN_IF_ERROR(create_directories(file_system_, root_));
+    const std::string path = fmt::format("{}/{}", root_, kStoreStateDirectory);
+    RETURN_IF_ERROR(ignore_error(ErrorCode::AlreadyExists, file_system_.create_private_directory(path)));
+    RETURN_IF_ERROR(inherit_directory_owner(file_system_, path));
+    return file_system_.sync_directory(root_);
+  }
+
+  Result<> create_area(const std::string& directory) override {
+    const std::string path = get_path(directory);
+    RETURN_IF_ERROR(ignore_error(ErrorCode::AlreadyExists, file_system_.create_directory(path)));
+    RETURN_IF_ERROR(inherit_directory_owner(file_system_, path));
+    return file_system_.sync_directory(get_parent_path(path));
+  }
+
+  Result<> create_record(const std::string& key, std::string_view text) override {
+    const std::string path = get_path(key);
+    const std::string temporary_path = fmt::format("{}/.{}", get_parent_path(path), names_.draw_name());
+    const Result<> result =
+        write_record(temporary_path, text).and_then([&] { return file_system_.link_file(temporary_path, path); });
+    std::ignore = file_system_.remove_path(temporary_path);
+    RETURN_IF_ERROR(result);
+    return file_system_.sync_directory(get_parent_path(path));
+  }
+
+  Result<std::optional<std::string>> read_record(const std::string& key) override {
+    const auto bytes = read_whole_file(file_system_, get_path(key));
+    if (!bytes && bytes.error().code == ErrorCode::NotFound) return std::nullopt;
+    RETURN_IF_ERROR(bytes);
+    return std::string(as_string_view(*bytes));
+  }
+
+  Result<> sync_records(const std::string& directory) override {
+    return file_system_.sync_directory(get_path(directory));
+  }
+
+  Result<std::vector<std::string>> list_entries(const std::string& directory) override {
+    auto names = file_system_.list_directory(get_path(directory));
+    if (!names && names.error().code == ErrorCode::NotFound) return {};
+    return names;
+  }
+
+  Result<> remove_record(const std::string& key) override { return remove_path(get_path(key)); }
+
+  Result<> probe_write_access(std::uint64_t byte_count) override {
+    if (byte_count > 1) RETURN_IF_ERROR(space_.check_space(byte_count));
+    RETURN_IF_ERROR(create_area(std::string(kTemporaryArea)));
+    const std::string path = get_path(fmt::format("{}/{}", kTemporaryArea, names_.draw_name()));
+    const Result<> result = write_record(path, std::string(byte_count, ' '));
+    std::ignore = file_system_.remove_path(path);
+    return result;
+  }
+
+  Result<> check_destination(const FileKey& key) override {
+    RETURN_IF_ERROR(check_tenant_directory(key.tenant));
+    return check_vacancy(key);
+  }
+
+  BatchResults stage_blobs(std::span<Blob* const> blobs) override {
+    BatchResults results(blobs.size());
+    DirectoryMemo tenants;
+    std::uint64_t byte_count = 0;
+    results.apply_step([&](std::size_t index) -> Result<> {
+      const Blob& blob = *blobs[index];
+      RETURN_IF_ERROR(tenants.run_once(blob.attempt.file.tenant, [&](const std::string& tenant) {
+        return check_tenant_directory(tenant).and_then([&] { return prepare_area(kPublicationArea, tenant); });
+      }));
+      RETURN_IF_ERROR(check_vacancy(blob.attempt.file));
+      if (blob.upload) return {};
+      RETURN_IF_ERROR(space_.check_space(byte_count + blob.release->size));
+      byte_count += blob.release->size;
+      return {};
+    });
+    const auto group_sync = start_sync(blobs);
+    apply_in_parallel(results, blobs.size(), group_sync ? 1 : get_max_caller_count(),
+                      [&](std::size_t index) { return write_blob(*blobs[index], /*needs_sync=*/!group_sync); });
+    sync_directories(results, blobs, group_sync.get(),
+                     [&](const Attempt& attempt) { return get_parent_path(get_blob_path(attempt)); });
+    results.apply_step([&](std::size_t index) {
+      Blob& blob = *blobs[index];
+      return blob.upload ? Result<>() : read_back_blob(blob, compute_content_checksum(blob.content));
+    });
+    forget_areas(results.get_first_failure());
+    return results;
+  }
+
+  Result<> verify_blob(Blob& blob) override { return read_back_blob(blob, std::nullopt); }
+
+  BatchResults publish_blobs(std::span<Blob* const> blobs) override {
+    BatchResults results(blobs.size());
+    DirectoryMemo tenants;
+    const auto group_sync = start_sync(blobs);
+    results.apply_step([&](std::size_t index) -> Result<> {
+      const Blob& blob = *blobs[index];
+      RETURN_IF_ERROR(tenants.run_once(blob.attempt.file.tenant,
+                                       std::bind_front(&DirectoryBlobStore::create_tenant_directory, this)));
+      ASSIGN_OR_RETURN(const auto content, file_system_.open_file(get_content_path(blob), OpenMode::Read));
+      ASSIGN_OR_RETURN(const ChangeTime change_time, content->get_change_time());
+      if (change_time != blob.verified_change_time) return make_change_error(get_content_path(blob));
+      return file_system_.rename_directory(get_blob_path(blob.attempt), get_published_path(blob.attempt.file),
+                                           /*leaves_tombstone=*/true);
+    });
+    // After a sync of only the tenant's directory, Btrfs would replay the rename without its tombstone.
+    sync_directories(results, blobs, group_sync.get(),
+                     [&](const Attempt& attempt) { return get_parent_path(get_blob_path(attempt)); });
+    if (group_sync) return results;
+    sync_directories(results, blobs, nullptr, [&](const Attempt& attempt) { return get_tenant_path(attempt.file); });
+    sync_directories(results, blobs, nullptr, [&](const Attempt&) { return root_; });
+    return results;
+  }
+
+  Result<BlobState> revoke_blob(const Attempt& attempt) override {
+    const std::string path = get_blob_path(attempt);
+    const std::string revoked_path = path + std::string(kRevokedSuffix);
+    RETURN_IF_ERROR(ignore_error(ErrorCode::NotFound,
+                                 file_system_.rename_directory(path, revoked_path, /*leaves_tombstone=*/false)));
+    ASSIGN_OR_RETURN(const PathKind kind, file_system_.get_path_kind(path));
+    ASSIGN_OR_RETURN(const bool is_revoked, file_system_.has_path(revoked_path));
+    if (kind != PathKind::Other && !is_revoked) return BlobState::Missing;
+    RETURN_IF_ERROR(file_system_.sync_directory(get_parent_path(path)));
+    if (kind != PathKind::Other) return BlobState::Revoked;
+    RETURN_IF_ERROR(ignore_error(ErrorCode::NotFound, file_system_.sync_directory(get_tenant_path(attempt.file))));
+    RETURN_IF_ERROR(file_system_.sync_directory(root_));
+    return BlobState::Published;
+  }
+
+  Result<> remove_blob(const Attempt& attempt) override {
+    const std::string path = get_blob_path(attempt);
+    if (file_system_.remove_path(path)) return {};  // Nearly always a tombstone.
+    RETURN_IF_ERROR(remove_path(path));
+    return remove_path(path + std::string(kRevokedSuffix));
+  }
+
+  Result<std::vector<Attempt>> list_blobs() override {
+    return list_attempts(kPublicationArea, [](const std::string& tenant, std::string_view name) {
+      if (name.ends_with(kRevokedSuffix)) name.remove_suffix(kRevokedSuffix.size());
+      return Attempt{{tenant}, std::string(name)};
+    });
+  }
+
+  Result<std::string> start_upload(const Attempt& attempt, std::uint64_t size, std::uint64_t reserved_bytes) override {
+    const Result<> result = create_upload(attempt, size, reserved_bytes);
+    forget_areas(result);
+    return result.map([&] { return attempt.id; });
+  }
+
+  Result<StoredSegment> write_segment(const Upload& upload, const StagedFile& file, std::uint32_t index,
+                                      const Digest& hash, ContentPieces content) override {
+    const std::string directory = get_upload_path(upload.attempt);
+    RETURN_IF_ERROR(file_system_.open_file(directory + "/" + get_intent_name(index, hash), OpenMode::Create));
+    ASSIGN_OR_RETURN(const auto output, file_system_.open_file(directory + kOpenContentName, OpenMode::Write));
+    // The read-back would find a truncation too, but only after the rest of the file had been sent.
+    RETURN_IF_ERROR(check_staged_size(*output, upload.attempt, file.size));
+    const ContentRange range{index * file.segment_bytes, file.get_segment_size(index),
+                             compute_content_checksum(content), hash};
+    early_read_back_.set_verified(upload.attempt, index, /*is_verified=*/false);
+    RETURN_IF_ERROR(output->write_vectored(range.offset, content));
+    RETURN_IF_ERROR(output->sync_data());
+    if (early_read_back_.is_watched(upload.attempt))
+      early_read_back_.set_verified(upload.attempt, index, content_handler_.verify_range(*output, range) == true);
+    return StoredSegment{.hash = hash, .checksum = range.checksum};
+  }
+
+  /// No writer can open the content after its rename, and each one that has opened it has left its intent before.
+  Result<std::unique_ptr<File>> complete_upload(const Upload& upload, const StagedFile& file,
+                                                const StoredSegments& segments) override {
+    const std::string directory = get_upload_path(upload.attempt);
+    const std::string path = directory + kCompleteContentName;
+    // A late start_upload() can have created the open content again, which must not replace the complete one.
+    const Result<> link = file_system_.link_file(directory + kOpenContentName, path);
+    RETURN_IF_ERROR(ignore_error(ErrorCode::NotFound, ignore_error(ErrorCode::AlreadyExists, link)));
+    RETURN_IF_ERROR(file_system_.sync_directory(directory));
+    RETURN_IF_ERROR(ignore_error(ErrorCode::NotFound, file_system_.remove_path(directory + kOpenContentName)));
+    std::set<std::string> expected_names;
+    for (const auto& [index, segment] : segments) expected_names.insert(get_intent_name(index, segment.hash.value()));
+    ASSIGN_OR_RETURN(const auto names, file_system_.list_directory(directory));
+    for (const std::string& name : names) {
+      if (name.find('.') != std::string::npos && !expected_names.contains(name))
+        return make_error(ErrorCode::NotFound, "{} has had a write of segment {}, which has another hash", path, name);
+    }
+    ASSIGN_OR_RETURN(auto content, file_system_.open_file(path, OpenMode::Read));
+    RETURN_IF_ERROR(check_staged_size(*content, upload.attempt, file.size));
+    return content;
+  }
+
+  bool take_early_read_back(const Attempt& attempt, std::uint64_t segment_count) override {
+    return early_read_back_.finish_upload(attempt, segment_count);
+  }
+
+  Result<bool> remove_upload(const Attempt& attempt, bool /*has_lost*/) override {
+    return remove_path(get_upload_path(attempt)).map([] { return true; });
+  }
+
+  Result<std::vector<Attempt>> list_uploads() override {
+    return list_attempts(kStagingArea, [](const std::string& tenant, const std::string& name) {
+      return Attempt{{tenant, name.substr(0, name.rfind('.'))}, name.substr(name.rfind('.') + 1)};
+    });
+  }
+
+  [[nodiscard]] std::string get_release_path(const Attempt& attempt, const std::string& name) const override {
+    return fmt::format("{}/{}/{}", attempt.file.tenant, attempt.file.file_id, name);
+  }
+
+  Result<std::unique_ptr<File>> open_release(const std::string& release_path) override {
+    const std::size_t separator = release_path.find('/');  // The tenant controls the rest of the path.
+    auto file = file_system_.open_untrusted_file(root_ + "/" + release_path.substr(0, separator),
+                                                 release_path.substr(separator + 1));
+    if (file || file.error().code != ErrorCode::NotFound) return file;
+    const std::string directory = root_ + "/" + release_path.substr(0, release_path.find('/', separator + 1));
+    if (file_system_.has_path(directory) != true) return file;
+    return make_error(ErrorCode::Corrupt, "{} has lost its file; if the file was taken, remove this directory too",
+                      directory);
+  }
+
+  /// The rename is atomic for the tenant. After a crash, a collector removes the result as an upload without a row.
+  Result<> remove_release(const Attempt& attempt) override {
+    const std::string path = get_upload_path({attempt.file, "removed-" + names_.draw_name()});
+    ASSIGN_OR_RETURN(const PathKind kind, file_system_.get_path_kind(get_published_path(attempt.file)));
+    if (kind == PathKind::Directory) {
+      forget_areas(check_writable_directory(file_system_, get_parent_path(path)));
+      RETURN_IF_ERROR(prepare_area(kStagingArea, attempt.file.tenant));
+      const Result<> result =
+          file_system_.rename_directory(get_published_path(attempt.file), path, /*leaves_tombstone=*/false);
+      if (!result && file_system_.has_path(get_published_path(attempt.file)) != false) return result;
+    }
+    RETURN_IF_ERROR(ignore_error(ErrorCode::NotFound, file_system_.sync_directory(get_tenant_path(attempt.file))));
+    return remove_path(path);
+  }
+
+ private:
+  [[nodiscard]] std::string get_path(std::string_view key) const {
+    return fmt::format("{}/{}/{}", root_, kStoreStateDirectory, key);
+  }
+  [[nodiscard]] std::string get_blob_path(const Attempt& attempt) const {
+    return get_path(fmt::format("{}/{}/{}", kPublicationArea, attempt.file.tenant, attempt.id));
+  }
+  [[nodiscard]] std::string get_content_path(const Blob& blob) const {
+    return get_blob_path(blob.attempt) + "/" + blob.release->name;
+  }
+  [[nodiscard]] std::string get_upload_path(const Attempt& attempt) const {
+    return get_path(attempt.get_key(kStagingArea));
+  }
+  [[nodiscard]] std::string get_tenant_path(const FileKey& key) const { return root_ + "/" + key.tenant; }
+  [[nodiscard]] std::string get_published_path(const FileKey& key) const {
+    return get_tenant_path(key) + "/" + key.file_id;
+  }
+
+  static Result<> make_change_error(const std::string& path) {
+    return make_error(ErrorCode::Corrupt, "{} has changed since its read-back", path);
+  }
+
+  /// As BatchResults::apply_step().
+  static void apply_in_parallel(BatchResults& results, std::size_t item_count, std::size_t thread_count,
+                                const auto& step) {
+    results = run_in_parallel(
+        item_count, [&](std::size_t index) { return results[index].and_then([&] { return step(index); }); },
+        thread_count);
+  }
+
+  Result<> remove_path(const std::string& path) {
+    if (!is_posix_) return remove_tree(file_system_, path);
+    // A tenant may still have a removed release open. This call follows no link that it creates meanwhile.
+    std::error_code error;
+    std::filesystem::remove_all(path, error);
+    if (!error || error == std::errc::no_such_file_or_directory) return {};
+    return make_error(ErrorCode::Io, "cannot remove {}: {}", path, error.message());
+  }
+
+  Result<> write_record(const std::string& path, std::string_view text) {
+    ASSIGN_OR_RETURN(const auto file, file_system_.open_file(path, OpenMode::CreateExclusive));
+    mark_store_file(file_system_, path);
+    RETURN_IF_ERROR(file->allow_all_readers());  // The record's directory alone decides who can read it.
+    RETURN_IF_ERROR(file->write_bytes(0, as_byte_view(text)));
+    return file->sync_data();
+  }
+
+  Result<std::vector<Attempt>> list_attempts(std::string_view area, const auto& parse_name) {
+    std::vector<Attempt> attempts;
+    ASSIGN_OR_RETURN(const auto tenants, list_entries(std::string(area)));
+    for (const std::string& tenant : tenants) {
+      ASSIGN_OR_RETURN(const auto names, list_entries(fmt::format("{}/{}", area, tenant)));
+      for (const std::string& name : names) attempts.push_back(parse_name(tenant, name));
+    }
+    return attempts;
+  }
+
+  /// Creates `area`/`tenant`, where a new file inherits the access and the quota project of the tenant's directory.
+  Result<> prepare_area(std::string_view area, const std::string& tenant) {
+    const std::string directory = fmt::format("{}/{}", area, tenant);
+    std::unique_lock lock(mutex_);
+    if (prepared_areas_.contains(directory)) return {};
+    lock.unlock();
+    RETURN_IF_ERROR(create_area(std::string(area)));
+    RETURN_IF_ERROR(create_area(directory));
+    RETURN_IF_ERROR(initialize_default_acl(file_system_, get_tenant_path({tenant}), get_path(directory)));
+    // If this is both necessary and impossible, the rename to the tenant reports it.
+    std::ignore = copy_quota_project(file_system_, get_tenant_path({tenant}), get_path(directory));
+    struct stat area_status{};
+    struct stat root_status{};
+    if (is_posix_ && ::stat(get_path(directory).c_str(), &area_status) == 0 &&
+        ::stat(get_path("").c_str(), &root_status) == 0 && area_status.st_dev != root_status.st_dev)
+      has_several_volumes_ = true;
+    lock.lock();
+    prepared_areas_.insert(directory);
+    return {};
+  }
+
+  /// Lets the retry of a failed call create the directories that an operator has removed or changed.
+  void forget_areas(const Result<>& result) {
+    if (result || result.error().code == ErrorCode::Conflict || result.error().code == ErrorCode::NoSpace) return;
+    const std::lock_guard lock(mutex_);
+    prepared_areas_.clear();
+  }
+
+  Result<> check_tenant_directory(const std::string& tenant) {
+    Result<> result =
+        ignore_error(ErrorCode::NotFound, check_writable_directory(file_system_, get_tenant_path({tenant})));
+    // Conflict tells the caller that the store itself works.
+    if (!result && check_writable_directory(file_system_, get_path(""))) result.error().code = ErrorCode::Conflict;
+    return result;
+  }
+
+  Result<> check_vacancy(const FileKey& key) {
+    const std::string path = get_published_path(key);
+    ASSIGN_OR_RETURN(const PathKind kind, file_system_.get_path_kind(path));
+    if (kind == PathKind::Absent) return {};
+    // The rename replaces an empty directory.
+    if (kind == PathKind::Directory && file_system_.list_directory(path) == std::vector<std::string>()) return {};
+    return make_error(ErrorCode::Conflict, "cannot publish {}, because that path is occupied", path);
+  }
+
+  Result<> create_tenant_directory(const std::string& tenant) {
+    const std::string path = get_tenant_path({tenant});
+    return ignore_error(ErrorCode::AlreadyExists, file_system_.create_private_directory(path).and_then([&] {
+      return restore_access_acl(file_system_, get_path(fmt::format("{}/{}", kPublicationArea, tenant)), path);
+    }));
+  }
+
+  std::unique_ptr<GroupSync> start_sync(std::span<Blob* const> blobs) {
+    return has_several_volumes_ ? nullptr : start_batch_sync(file_system_, get_path(kPublicationArea), blobs.size());
+  }
+
+  /// Syncs the whole volume if `group_sync` is not null, and otherwise `get_directory(attempt)` of each blob.
+  void sync_directories(BatchResults& results, std::span<Blob* const> blobs, GroupSync* group_sync,
+                        const auto& get_directory) {
+    if (group_sync != nullptr) {
+      Result<> result = group_sync->sync_changes();
+      return results.apply_step([&](std::size_t /*index*/) { return result; });
+    }
+    std::map<std::string, std::size_t> indices;
+    std::vector<std::string> directories;
+    results.apply_step([&](std::size_t index) {
+      const auto [position, is_new] = indices.try_emplace(get_directory(blobs[index]->attempt), indices.size());
+      if (is_new) directories.push_back(position->first);
+      return Result<>();
+    });
+    const BatchResults syncs = run_in_parallel(
+        directories.size(), [&](std::size_t index) { return file_system_.sync_directory(directories[index]); },
+        get_max_caller_count());
+    results.apply_step([&](std::size_t index) { return syncs[indices.at(get_directory(blobs[index]->attempt))]; });
+  }
+
+  Result<> write_blob(Blob& blob, bool needs_sync) {
+    const std::string path = get_content_path(blob);
+    std::vector<std::string> directories;
+    for (std::size_t end = get_blob_path(blob.attempt).size(); end != std::string::npos; end = path.find('/', end + 1))
+      RETURN_IF_ERROR(file_system_.create_directory(directories.emplace_back(path.substr(0, end))));
+    if (blob.upload) {
+      RETURN_IF_ERROR(link_upload(blob, path));
+    } else {
+      ASSIGN_OR_RETURN(const auto file, file_system_.open_file(path, OpenMode::CreateExclusive));
+      mark_store_file(file_system_, path);
+      RETURN_IF_ERROR(content_handler_.write_file(*file, blob.content, blob.release->size));
+      backdate_coarse_timestamp(file_system_, path);
+      if (needs_sync) RETURN_IF_ERROR(file->sync_data());
+    }
+    if (!needs_sync) return {};
+    for (const std::string& directory : directories) RETURN_IF_ERROR(file_system_.sync_directory(directory));
+    return {};
+  }
+
+  /// A link alters the change time, so the modification time shows that no write came between.
+  Result<> link_upload(Blob& blob, const std::string& path) {
+    const std::string source = get_upload_path(*blob.upload) + kCompleteContentName;
+    ASSIGN_OR_RETURN(const std::uint64_t previous_time, read_modification_time(file_system_, source));
+    ASSIGN_OR_RETURN(const auto content, file_system_.open_file(source, OpenMode::Read));
+    ASSIGN_OR_RETURN(const ChangeTime change_time, content->get_change_time());
+    if (change_time != blob.verified_change_time) return make_change_error(source);
+    RETURN_IF_ERROR(file_system_.link_file(source, path));
+    ASSIGN_OR_RETURN(blob.verified_change_time, content->get_change_time());
+    ASSIGN_OR_RETURN(const std::uint64_t modification_time, read_modification_time(file_system_, path));
+    return modification_time == previous_time ? Result<>() : make_change_error(source);
+  }
+
+  Result<> read_back_blob(Blob& blob, std::optional<std::uint64_t> checksum) {
+    const std::string path = get_content_path(blob);
+    ASSIGN_OR_RETURN(const auto content, file_system_.open_file(path, OpenMode::Read));
+    ASSIGN_OR_RETURN(blob.verified_change_time, content->get_change_time());
+    ASSIGN_OR_RETURN(const std::uint64_t size, content->get_size());
+    const ContentRange range{0, blob.release->size, checksum, blob.release->sha256};
+    ASSIGN_OR_RETURN(const bool is_intact, size == range.size ? content_handler_.verify_range(*content, range) : false);
+    if (is_intact) return {};
+    return make_error(ErrorCode::Corrupt, "{} does not hold the bytes that were written", path);
+  }
+
+  Result<> create_upload(const Attempt& attempt, std::uint64_t size, std::uint64_t reserved_bytes) {
+    const std::string directory = get_upload_path(attempt);
+    const std::string path = directory + kOpenContentName;
+    RETURN_IF_ERROR(prepare_area(kStagingArea, attempt.file.tenant));
+    RETURN_IF_ERROR(ignore_error(ErrorCode::AlreadyExists, file_system_.create_directory(directory)));
+    ASSIGN_OR_RETURN(const auto file, file_system_.open_file(path, OpenMode::Create));
+    ASSIGN_OR_RETURN(const std::uint64_t current_size, file->get_size());
+    if (current_size != size) {  // Otherwise another node has started this upload too.
+      mark_store_file(file_system_, path);
+      // On tmpfs, an allocation clears every page, which takes as long as writing it.
+      if (struct statfs volume{}; is_posix_ && (::statfs(path.c_str(), &volume) != 0 || volume.f_type != TMPFS_MAGIC ||
+                                                !space_.check_space(2 * (size + reserved_bytes))))
+        RETURN_IF_ERROR(space_.allocate_file(*file, size));
+      RETURN_IF_ERROR(file->set_size(size));
+      if (is_posix_) early_read_back_.watch_upload(attempt, path, size);
+    }
+    RETURN_IF_ERROR(file->sync_data());
+    RETURN_IF_ERROR(file_system_.sync_directory(directory));
+    return file_system_.sync_directory(get_parent_path(directory));
+  }
+
+  FileSystem& file_system_;
+  const bool is_posix_ = &file_system_ == &get_posix_file_system();
+  const std::string root_;
+  RandomNames names_;
+  const ContentHandler& content_handler_;
+  EarlyReadBack early_read_back_;
+  StagingSpace space_{file_system_, root_};
+  std::atomic<bool> has_several_volumes_ = false;
+  std::mutex mutex_;
+  std::set<std::string> prepared_areas_;
+};
+
+}  // namespace
+
+std::unique_ptr<BlobStore> open_directory_blob_store(FileSystem& file_system, const std::string& directory,
+                                                     const DeliveryStoreSettings& settings) {
+  return std::make_unique<DirectoryBlobStore>(file_system, directory.substr(0, directory.find_last_not_of('/') + 1),
+                                              settings);
+}
+
+}  // namespace crossflow
