@@ -3,16 +3,25 @@
 `chain_*` has one satellite that submits 40 files of 2 MB a second to three stores, through three ground nodes, or
 one in `chain_slow_store`. `fleet_*` has 60 satellites under a backlog, with six ground nodes and four stores.
 The rest of a name says what is slow.
+
+`full_size` has 600 satellites, 40 stations, 30 tenants, 17 Gbit/s of arrivals, 2,000 files on board, and 32 ground
+nodes and stores. Its links are slow enough for a pair of virtual machines, so its bound exists on such hosts too.
+`full_size_trial` is a miniature for five hosts.
 """
 
 import argparse
+from dataclasses import replace
 from pathlib import Path
 
-from fleet_profiles import Profile, write_csv, write_scenario
+from fleet_profiles import PROFILES, Profile, write_csv, write_scenario
+from run_figures import Row
+from write_scenarios import add_backlog, replace_rows
 
 FAULT_HEADER = "at_s node action duration_s rate_mbps sync_ms receive_rate_mbps"
 # The fleet's rates are a quarter of the slow component's part of 5 Gbit/s.
 SLOW_FAULTS: dict[str, list[list[object]]] = {
+    "full_size": [],
+    "full_size_trial": [],
     "chain_healthy": [],
     "chain_slow_node": [[5, "ground-0", "slow", 55, "", 300, ""]],
     "chain_slow_store": [[5, "store-0", "slow", 55, "", 300, ""]],
@@ -41,9 +50,28 @@ def write_chain(directory: Path, seed: int) -> None:
     write_ground_segment(directory, 1 if directory.name == "chain_slow_store" else 3, 3)
 
 
+def limit_link_rate(link: Row) -> list[Row]:
+    rate_mbps = "500" if link["node_b"].startswith("gs-") else "450"
+    return [link | {"rate_mbps": rate_mbps, "planned_rate_mbps": rate_mbps}]
+
+
+def write_full_size(directory: Path, seed: int) -> None:
+    if directory.name == "full_size":
+        write_scenario(directory, replace(PROFILES["steady"], duration_s=100, drain_s=110), seed)
+        add_backlog(directory)
+        write_ground_segment(directory, 32, 32)
+    else:
+        write_scenario(directory, Profile(6, 10, 4, 6, arrival_gbps=2, duration_s=60, must_drain=True), seed)
+        replace_rows("transfers.csv", lambda row: [row | {"size_bytes": str(int(row["size_bytes"]) // 10)}], directory)
+        write_ground_segment(directory, 2, 2)
+    replace_rows("links.csv", limit_link_rate, directory)
+
+
 def write_ground_scenario(directory: Path, seed: int) -> None:
     if directory.name.startswith("chain_"):
         write_chain(directory, seed)
+    elif directory.name.startswith("full_size"):
+        write_full_size(directory, seed)
     else:
         profile = Profile(6, 10, 8, 6, onboard_file_count=110, arrival_gbps=5.5, duration_s=64, drain_s=3)
         write_scenario(directory, profile, seed)

@@ -24,7 +24,7 @@ from emulation import (
     wait_for_exit,
     write_scenario,
 )
-from local_fleet import REPOSITORY, wait_until
+from local_fleet import LAST_RELEASE_BINARY, REPOSITORY, wait_until
 
 # Row 0 needs more than 8 s on these links, so it is in transit during every fault.
 LONG_TRANSFER = "0,sat-0,imaging,40000000\n"
@@ -157,3 +157,16 @@ def test_bad_input_exits_with_2_and_names_the_cause(tmp_path: Path) -> None:
     settings = "duration_s = 50\nspool_bytes = 9e15"
     scenario = write_scenario(tmp_path / "large", "0,sat-0,imaging,1e12\n" * file_count, settings=settings)
     assert "are free; lower --scale" in run_emulation(scenario, output, exit_code=2)
+
+
+@pytest.mark.skipif(not LAST_RELEASE_BINARY.exists(), reason="the last release is not built")
+def test_nodes_of_the_last_release_run_under_this_launcher(tmp_path: Path) -> None:
+    output = tmp_path / "run"
+    scenario = write_scenario(tmp_path, "0,sat-0,imaging,9000000\n")
+    with start_emulation(scenario, output, "--node-executable", LAST_RELEASE_BINARY) as process:
+        read_until(process, "Establishing links")
+        executables = {Path(f"/proc/{process_id}/exe").resolve() for process_id in find_node_processes(output).values()}
+        assert executables == {LAST_RELEASE_BINARY.resolve()}
+        wait_for_exit(process)
+    check_complete_record(output)
+    assert read_summary(output)["mean_hop_count"] >= 2  # From the nodes' own reports.

@@ -55,7 +55,10 @@ def test_merge_checks_the_parts_of_three_hosts(tmp_path: Path) -> None:
     scenario = write_scenario(tmp_path, TRANSFERS, "1,sat-0,kill,1", SETTINGS)
     parts = run_launchers(tmp_path, scenario, "--seed", "5")
     output = tmp_path / "run"
-    run_crossflow("merge", scenario, *reversed(parts), "--output", output)
+    printed = run_crossflow("merge", scenario, *reversed(parts), "--output", output).stdout
+    time_table = run_crossflow("report", output, "--time-table").stdout
+    assert "| satellite |" in time_table and printed.startswith(time_table)
+    assert {row["host"] for row in read_table(output, "hosts.csv")} == {"0", "1", "2"}
     check_complete_record(output)
     assert read_summary(output)["host_count"] == 3
 

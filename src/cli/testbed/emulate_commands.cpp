@@ -56,6 +56,10 @@ void add_emulate_command(CLI::App& app, int& exit_code) {
       ->allow_extra_args(false);
   command->add_option("--node-executable", options->node_executable, "Run the nodes of another release or build")
       ->check(CLI::ExistingFile);
+  command
+      ->add_option("--sample-program", options->sampled_programs,
+                   "Report the CPU time of the processes with this name; may be repeated")
+      ->allow_extra_args(false);
   CLI::Option* warm_up =
       command->add_option("--warm-up", options->warm_up_s, "Seconds of control traffic before time 0");
   warm_up->capture_default_str()->check(CLI::Range(0.0, kWarmUpSeconds));

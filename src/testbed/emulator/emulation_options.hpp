@@ -28,7 +28,8 @@ struct EmulationOptions {
   HostOptions hosts;
   /// Directories, or s3:// URLs, under each of which the run creates a store. Empty selects the output directory.
   std::vector<std::string> store_locations;
-  std::string node_executable;  ///< Empty selects the launcher's own.
+  std::string node_executable;                ///< Empty selects the launcher's own.
+  std::vector<std::string> sampled_programs;  ///< Process names whose CPU time is reported beside that of the nodes.
   double warm_up_s = kWarmUpSeconds;
   std::uint16_t report_port = 0;  ///< Of the live report on 127.0.0.1; 0 selects a free port.
   /// Leaves released files in the store for inspection. Off because the store then grows with the whole run

@@ -5,6 +5,7 @@
 #include "testbed/emulator/launcher.hpp"
 #include "testbed/report/live_report.hpp"
 #include "testbed/run_record/run_directory.hpp"
+#include "testbed/run_record/time_table.hpp"
 
 namespace crossflow {
 namespace {
@@ -142,8 +143,9 @@ Result<RunVerdict> merge_emulation(const MergeOptions& options) {
     }
   }
   ASSIGN_OR_RETURN(const FileDescriptor lock, claim_run_directory(options.output_directory));
-  return publish_record(evaluate_host_records(scenario, std::move(hosts), options.clock_tolerance_s),
-                        options.output_directory);
+  const RunRecord record = evaluate_host_records(scenario, std::move(hosts), options.clock_tolerance_s);
+  fmt::print("{}", format_time_table(record));
+  return publish_record(record, options.output_directory);
 }
 
 }  // namespace crossflow

@@ -57,7 +57,7 @@ constexpr std::size_t kOptionalMemberCount = 0;
 template <>
 constexpr std::size_t kOptionalMemberCount<UserProgress> = 1;
 template <>
-constexpr std::size_t kOptionalMemberCount<RunObservations> = 3;
+constexpr std::size_t kOptionalMemberCount<RunObservations> = 5;
 
 template <typename Type>
 void decode_members(const nlohmann::json& input, auto&... members) {
@@ -86,9 +86,12 @@ CROSSFLOW_DEFINE_JSON_ARRAY(ObservedUserUpload, node, key, priority, size_bytes,
 CROSSFLOW_DEFINE_JSON_ARRAY(ChangedLimits, node, start_s, end_s)
 CROSSFLOW_DEFINE_JSON_ARRAY(ObservedCrash, node, time_s, duration_s)
 CROSSFLOW_DEFINE_JSON_ARRAY(TrafficSample, sender, start_s, end_s, sent_bytes, estimated_capacity, planned_rate)
+CROSSFLOW_DEFINE_JSON_ARRAY(DecodeInterval, row, first_s, last_s)
+CROSSFLOW_DEFINE_JSON_ARRAY(HostSample, host_index, time_s, total_cpu_s, disk_busy_s, cpu_parts_s)
 CROSSFLOW_DEFINE_JSON_ARRAY(StagingSample, time_s, staging_bytes)
 CROSSFLOW_DEFINE_JSON_ARRAY(RunObservations, submissions, decodes, releases, outcomes, violations, resources, traffic,
-                            staging, reports, user_progress, crashes, user_files, user_uploads, changed_limits)
+                            staging, reports, user_progress, crashes, user_files, user_uploads, changed_limits,
+                            decode_intervals, host_samples)
 CROSSFLOW_DEFINE_JSON_ARRAY(ScenarioOverrides, scale, duration_s, drain_s, seed)
 CROSSFLOW_DEFINE_JSON_ARRAY(ProtocolOptions, routing, coding, generation_size, round_period, poll_interval, path_count)
 CROSSFLOW_DEFINE_JSON_ARRAY(HostRecord, scenario_fingerprint, overrides, protocol, start_time_s, host_count, host_index,
@@ -152,6 +155,7 @@ Result<> validate_host_record(const HostRecord& record, const Scenario& scenario
   if (record.scenario_fingerprint == compute_scenario_fingerprint(scenario) &&
       std::ranges::all_of(observations.submissions, has_valid_row) &&
       std::ranges::all_of(observations.decodes, has_valid_row) &&
+      std::ranges::all_of(observations.decode_intervals, has_valid_row) &&
       std::ranges::all_of(observations.outcomes, has_valid_row) &&
       std::ranges::all_of(observations.resources, has_valid_node) &&
       std::ranges::all_of(observations.user_progress, has_valid_node) &&

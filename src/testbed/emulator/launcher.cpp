@@ -7,6 +7,7 @@
 #include "testbed/emulator/file_submitter.hpp"
 #include "testbed/emulator/fleet_monitor.hpp"
 #include "testbed/emulator/host_record_file.hpp"
+#include "testbed/emulator/host_sampler.hpp"
 #include "testbed/emulator/progress_display.hpp"
 #include "testbed/emulator/spool_audit.hpp"
 #include "testbed/emulator/user_file_tracker.hpp"
@@ -109,6 +110,7 @@ class Launcher {
     store_->start_observing();
     submitter_->start_schedule();
     monitor_.start_sampling();
+    start_host_sampling(context_, processes_);
     user_files_.start_polling();
     processes_.schedule_faults();
     display_.start_updates();

@@ -111,14 +111,20 @@ std::optional<pid_t> NodeProcesses::find_responsive_process(NodeIndex node) cons
 }
 
 double NodeProcesses::get_cpu_seconds() const {
-  double total = reaped_cpu_seconds_;
+  double total = 0;
+  for (const auto& [role, cpu_s] : get_role_cpu_seconds()) total += cpu_s;
+  return total;
+}
+
+std::map<Role, double> NodeProcesses::get_role_cpu_seconds() const {
+  std::map<Role, double> totals = reaped_cpu_seconds_;
   for (const auto& [process_id, node] : process_nodes_) {
     clockid_t clock{};
     timespec time{};
     if (::clock_getcpuclockid(process_id, &clock) == 0) ::clock_gettime(clock, &time);
-    total += time.tv_sec + time.tv_nsec * 1e-9;
+    totals[context_.scenario.nodes[node].role] += time.tv_sec + time.tv_nsec * 1e-9;
   }
-  return total;
+  return totals;
 }
 
 std::vector<std::string> NodeProcesses::get_unexpected_exits() const {
@@ -187,7 +193,7 @@ void NodeProcesses::reap_processes(int wait_options) {
     if (!entry) continue;
     const NodeIndex node = entry.mapped();
     for (const timeval& time : {usage.ru_utime, usage.ru_stime})
-      reaped_cpu_seconds_ += time.tv_sec + time.tv_usec * 1e-6;
+      reaped_cpu_seconds_[context_.scenario.nodes[node].role] += time.tv_sec + time.tv_usec * 1e-6;
     nodes_[node].process_id.reset();
     context_.recorder.record_node_exit(node);
     if (!nodes_[node].is_killed) handle_unexpected_exit(node, status);

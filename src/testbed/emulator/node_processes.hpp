@@ -25,6 +25,8 @@ class NodeProcesses {
   [[nodiscard]] std::optional<pid_t> find_responsive_process(NodeIndex node) const;
   /// Covers running and terminated processes.
   [[nodiscard]] double get_cpu_seconds() const;
+  /// Has an entry for each role of which a process has run.
+  [[nodiscard]] std::map<Role, double> get_role_cpu_seconds() const;
   /// Returns one sentence for each exit that no fault caused. Thread-safe.
   [[nodiscard]] std::vector<std::string> get_unexpected_exits() const;
 
@@ -52,7 +54,7 @@ class NodeProcesses {
   std::map<pid_t, NodeIndex> process_nodes_;
   mutable std::mutex mutex_;  // Guards the next member.
   std::vector<std::string> unexpected_exits_;
-  double reaped_cpu_seconds_ = 0;
+  std::map<Role, double> reaped_cpu_seconds_;
   bool is_starting_ = true;
   bool is_stopped_ = false;
 };

@@ -31,6 +31,12 @@ std::vector<Delivery> tabulate_deliveries(const Scenario& scenario, const RunObs
   for (const ObservedOutcome& outcome : observations.outcomes) {
     if (outcome.is_acknowledged) keep_earliest(deliveries[outcome.row].acknowledged_s, outcome.time_s);
   }
+  for (const auto& [row, first_s, last_s] : observations.decode_intervals) {
+    Delivery& delivery = deliveries[row];
+    keep_earliest(delivery.first_decode_s, first_s);
+    delivery.last_decode_s = std::max(delivery.last_decode_s.value_or(last_s), last_s);
+    if (delivery.acknowledged_s) keep_earliest(delivery.last_decode_s, *delivery.acknowledged_s);
+  }
   for (RowIndex row = 0; row < deliveries.size(); ++row) {
     if (!scenario.transfers[row].duplicate_of) continue;
     Delivery& duplicate = deliveries[row];

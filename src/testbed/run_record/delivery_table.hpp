@@ -15,6 +15,8 @@ struct Delivery {
   std::string refusal_reason;     ///< The node's message at the last refusal.
   std::string path;
   bool is_rejected = false;
+  std::optional<double> first_decode_s;
+  std::optional<double> last_decode_s;  ///< Not later than `acknowledged_s`, although bytes may be decoded twice.
 };
 
 /// Returns one entry per row.

@@ -24,7 +24,7 @@ class Ratio {
 
 FleetFigures compute_fleet_figures(std::span<const NodeReport> reports) {
   FleetFigures figures;
-  Ratio non_innovative, hops, link_down, control, real_loss, real_late, real_delay;
+  Ratio non_innovative, hops, link_down, control, backhaul_loss, real_loss, real_late, real_delay;
   for (const NodeReport& report : reports) {
     figures.cpu_seconds += to_seconds(report.process.cpu_time);
     DriverCounters driver = report.driver;
@@ -40,6 +40,10 @@ FleetFigures compute_fleet_figures(std::span<const NodeReport> reports) {
       non_innovative.add_sample(report.node.receiver.non_innovative_symbols, 0);
       hops.add_sample(report.node.received_symbol_hops, report.node.receiver.received_symbols);
     }
+    for (const PortStatistics& port : report.node.ports) {
+      if (report.identity.role == Role::Station && port.counters.sent_data_packets > 0)
+        backhaul_loss.add_sample(port.counters.lost_packets, port.counters.sent_packets);
+    }
     figures.max_relay_buffer_bytes = std::max(figures.max_relay_buffer_bytes, report.node.max_relay_buffer_bytes);
     if (report.identity.role != Role::Satellite) continue;
     if (const std::uint64_t bytes = report.process.max_resident_bytes;
@@ -54,6 +58,7 @@ FleetFigures compute_fleet_figures(std::span<const NodeReport> reports) {
   figures.mean_hop_count = hops.get_value();
   figures.link_down_fraction = link_down.get_value();
   figures.control_fraction = control.get_value();
+  figures.backhaul_loss_fraction = backhaul_loss.get_value();
   figures.real_loss_fraction = real_loss.get_value();
   figures.real_late_fraction = real_late.get_value();
   figures.real_delay_s = real_delay.get_value();

@@ -9,8 +9,9 @@ namespace crossflow {
 struct FleetFigures {
   std::optional<double> non_innovative_fraction;
   std::optional<double> mean_hop_count;
-  std::optional<double> link_down_fraction;  ///< Of the bytes that satellites sent.
-  std::optional<double> control_fraction;    ///< Of the bytes that satellites sent.
+  std::optional<double> link_down_fraction;      ///< Of the bytes that satellites sent.
+  std::optional<double> control_fraction;        ///< Of the bytes that satellites sent.
+  std::optional<double> backhaul_loss_fraction;  ///< Of the packets that stations sent to ground nodes.
   // Of the real network under an emulation.
   std::optional<double> real_loss_fraction;
   std::optional<double> real_late_fraction;

@@ -66,6 +66,13 @@ struct ObservedDecode {
   std::uint64_t length = 0;
 };
 
+/// When the ground nodes of one host first and last decoded bytes of a file.
+struct DecodeInterval {
+  RowIndex row = 0;
+  double first_s = 0;
+  double last_s = 0;
+};
+
 /// Decoded bytes of files that a user has sent beside the scenario's.
 struct UserProgress {
   std::int32_t second = 0;
@@ -138,6 +145,16 @@ struct StagingSample {
   std::uint64_t staging_bytes = 0;
 };
 
+/// The cumulative counters of one host of an emulation, in seconds.
+struct HostSample {
+  std::size_t host_index = 0;
+  double time_s = 0;
+  double total_cpu_s = 0;  ///< Of all cores, idle ones included.
+  double disk_busy_s = 0;  ///< Of the busiest disk.
+  /// Divides `total_cpu_s` into the roles of the host's nodes, its other programs and the kernel's states.
+  std::map<std::string, double> cpu_parts_s;
+};
+
 /// The order within a list has no meaning, so the observations of several hosts or threads can be concatenated.
 struct RunObservations {
   std::vector<ObservedSubmission> submissions;
@@ -154,6 +171,8 @@ struct RunObservations {
   std::vector<ObservedUserFile> user_files;
   std::vector<ObservedUserUpload> user_uploads;
   std::vector<ChangedLimits> changed_limits;
+  std::vector<DecodeInterval> decode_intervals;
+  std::vector<HostSample> host_samples;
 };
 
 }  // namespace crossflow

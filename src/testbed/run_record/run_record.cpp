@@ -9,6 +9,7 @@
 #include "testbed/run_record/refusal_checker.hpp"
 #include "testbed/run_record/run_directory.hpp"
 #include "testbed/run_record/summary_json.hpp"
+#include "testbed/run_record/time_table.hpp"
 #include "testbed/run_record/traffic_tables.hpp"
 #include "testbed/scenario/scenario_writer.hpp"
 
@@ -19,9 +20,10 @@ constexpr std::string_view kSummaryFileName = "summary.json";
 constexpr std::string_view kPositionsFileName = "positions.csv";
 
 CsvWriter format_deliveries(const RunRecord& record) {
-  CsvWriter table{
-      "row",  "file_id", "size_bytes", "sha256",  "accepted_s",   "released_s", "acknowledged_s", "refusal_count",
-      "path", "node",    "tenant",     "start_s", "duplicate_of", "priority",   "refusal_reason", "is_rejected"};
+  CsvWriter table{"row",         "file_id",        "size_bytes",    "sha256",   "accepted_s",
+                  "released_s",  "acknowledged_s", "refusal_count", "path",     "node",
+                  "tenant",      "start_s",        "duplicate_of",  "priority", "refusal_reason",
+                  "is_rejected", "first_decode_s", "last_decode_s"};
   for (RowIndex row = 0; row < record.deliveries.size(); ++row) {
     const Delivery& delivery = record.deliveries[row];
     const ScenarioTransfer& transfer = record.scenario.transfers[row];
@@ -29,7 +31,8 @@ CsvWriter format_deliveries(const RunRecord& record) {
                   delivery.sha256 ? to_hex(*delivery.sha256) : "", delivery.accepted_s, delivery.released_s,
                   delivery.acknowledged_s, delivery.refusal_count, delivery.path,
                   record.scenario.nodes[transfer.node].name, transfer.tenant, transfer.start_s, transfer.duplicate_of,
-                  to_string(transfer.priority), delivery.refusal_reason, delivery.is_rejected ? 1 : 0);
+                  to_string(transfer.priority), delivery.refusal_reason, delivery.is_rejected ? 1 : 0,
+                  delivery.first_decode_s, delivery.last_decode_s);
   }
   return table;
 }
@@ -92,6 +95,15 @@ CsvWriter format_staging(const RunRecord& record) {
   return table;
 }
 
+CsvWriter format_hosts(const RunRecord& record) {
+  CsvWriter table{"host", "time_s", "part", "cumulative_s"};
+  for (const HostSample& sample : record.observations.host_samples) {
+    table.add_row(sample.host_index, sample.time_s, "disk busy", sample.disk_busy_s);
+    for (const auto& [part, cpu_s] : sample.cpu_parts_s) table.add_row(sample.host_index, sample.time_s, part, cpu_s);
+  }
+  return table;
+}
+
 CsvWriter format_nodes(const RunRecord& record) {
   CsvWriter table{"node", "role", "domain"};
   for (const auto& [name, role, domain, region] : record.scenario.nodes) table.add_row(name, to_string(role), domain);
@@ -118,6 +130,7 @@ constexpr std::pair<std::string_view, CsvWriter (*)(const RunRecord&)> kTables[]
     {"backhaul.csv", format_backhaul},
     {"resources.csv", format_resources},
     {"staging.csv", format_staging},
+    {"hosts.csv", format_hosts},
     {"nodes.csv", format_nodes},
     {"faults.csv", format_faults},
     {"crashes.csv", format_crashes},
@@ -136,6 +149,8 @@ void sort_observations(RunObservations& observations) {
                            [](const ResourceSample& entry) { return std::tie(entry.time_s, entry.node); });
   std::ranges::sort(observations.traffic, {},
                     [](const TrafficSample& entry) { return std::tie(entry.end_s, entry.sender); });
+  std::ranges::sort(observations.host_samples, {},
+                    [](const HostSample& entry) { return std::tie(entry.host_index, entry.time_s); });
 }
 
 void remove_user_releases(RunObservations& observations) {
@@ -173,11 +188,12 @@ Result<> write_run_record(const RunRecord& record, const std::filesystem::path& 
     ASSIGN_OR_RETURN(const std::string positions, read_text_file(*record.scenario.positions_path));
     RETURN_IF_ERROR(write_run_file(directory, kPositionsFileName, positions));
   }
+  RETURN_IF_ERROR(write_run_file(directory, kTimeTableFileName, format_time_table(record)));
   return write_run_file(directory, kSummaryFileName, encode_run_summary(record));
 }
 
 std::vector<std::string_view> list_record_file_names() {
-  std::vector<std::string_view> names{kSummaryFileName, kPositionsFileName};
+  std::vector<std::string_view> names{kSummaryFileName, kPositionsFileName, kTimeTableFileName};
   for (const auto& table : kTables) names.push_back(table.first);
   return names;
 }

@@ -34,7 +34,10 @@ double get_sample_interval_s(const Scenario& scenario) {
 }
 
 RunRecorder::RunRecorder(const Scenario& scenario)
-    : scenario_(scenario), file_states_(scenario.transfers.size()), latest_reports_(scenario.nodes.size()) {
+    : scenario_(scenario),
+      file_states_(scenario.transfers.size()),
+      interval_indices_(scenario.transfers.size()),
+      latest_reports_(scenario.nodes.size()) {
   for (RowIndex row = 0; row < scenario.transfers.size(); ++row) progress_.row_count += scenario.is_submitted(row);
 }
 
@@ -57,6 +60,13 @@ void RunRecorder::record_decode(const DecodedRange& range, double time_s) {
   const auto second = static_cast<std::int32_t>(std::floor(time_s));
   const std::lock_guard lock(mutex_);
   progress_.decoded_bytes += range.length;
+  std::optional<std::size_t>& interval_index = interval_indices_[*row];
+  if (!interval_index) {
+    interval_index = observations_.decode_intervals.size();
+    observations_.decode_intervals.push_back({*row, time_s, time_s});
+  }
+  DecodeInterval& interval = observations_.decode_intervals[*interval_index];
+  interval = {*row, std::min(interval.first_s, time_s), std::max(interval.last_s, time_s)};
   const auto adjacent = decode_ends_.extract({second, *row, range.offset});
   const std::size_t index = adjacent ? adjacent.mapped() : observations_.decodes.size();
   if (!adjacent) observations_.decodes.push_back({*row, second, range.offset});
@@ -133,6 +143,11 @@ void RunRecorder::record_crash(ObservedCrash crash) {
 void RunRecorder::record_staging(StagingSample sample) {
   const std::lock_guard lock(mutex_);
   observations_.staging.push_back(sample);
+}
+
+void RunRecorder::record_host_sample(HostSample sample) {
+  const std::lock_guard lock(mutex_);
+  observations_.host_samples.push_back(std::move(sample));
 }
 
 RunProgress RunRecorder::get_progress() const {

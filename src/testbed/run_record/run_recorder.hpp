@@ -43,6 +43,7 @@ class RunRecorder {
   void record_node_exit(NodeIndex node);
   void record_crash(ObservedCrash crash);
   void record_staging(StagingSample sample);
+  void record_host_sample(HostSample sample);
 
   [[nodiscard]] RunProgress get_progress() const;
   /// Returns a copy.
@@ -60,6 +61,7 @@ class RunRecorder {
   RunObservations observations_;
   RunProgress progress_;
   std::vector<FileState> file_states_;
+  std::vector<std::optional<std::size_t>> interval_indices_;  // By row; in `observations_.decode_intervals`.
   std::vector<LatestReport> latest_reports_;
   /// Maps (second, row, end offset) to an index in `observations_.decodes`, so that adjacent ranges share one entry.
   std::map<std::tuple<std::int32_t, RowIndex, std::uint64_t>, std::size_t> decode_ends_;

@@ -105,6 +105,7 @@ void add_figures(const RunRecord& record, Json& summary) {
   summary["mean_hop_count"] = encode_optional(figures.mean_hop_count);
   summary["link_down_fraction"] = encode_optional(figures.link_down_fraction);
   summary["control_fraction"] = encode_optional(figures.control_fraction);
+  summary["backhaul_loss_fraction"] = encode_optional(figures.backhaul_loss_fraction);
   summary["real_loss_fraction"] = encode_optional(figures.real_loss_fraction);
   summary["real_late_fraction"] = encode_optional(figures.real_late_fraction);
   summary["real_delay_s"] = encode_optional(figures.real_delay_s);

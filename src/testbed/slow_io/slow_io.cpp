@@ -115,6 +115,8 @@ int fsync(int descriptor) { return call_original<fsync>("fsync", crossflow::dela
 int fdatasync(int descriptor) { return call_original<fdatasync>("fdatasync", crossflow::delay_sync(descriptor)); }
 
 int recvmmsg(int descriptor, mmsghdr* messages, unsigned count, int flags, timespec* timeout) {
+  // A delay for many messages at once would stop the node for seconds, and end its sessions.
+  if (std::isfinite(crossflow::kLimits.node.receive_rate.bytes_per_second.load())) count = std::min(count, 1U);
   const int received_count = call_original<recvmmsg>("recvmmsg", descriptor, messages, count, flags, timeout);
   for (int index = 0; index < received_count; ++index)
     crossflow::wait_for_bytes(crossflow::kLimits.node.receive_rate, messages[index].msg_len);
