@@ -1,6 +1,8 @@
 // Collects the arrival statistics from which the peer estimates loss, delay and capacity.
 #pragma once
 
+#include <vector>
+
 #include "base/core/time.hpp"
 #include "base/wire/control_packet.hpp"
 
@@ -11,47 +13,53 @@ constexpr std::uint32_t to_wire_microseconds(TimePoint time) {
   return static_cast<std::uint32_t>(time.time_since_epoch() / 1us);
 }
 
+/// A pair is two consecutive packets that were sent back to back. Its time is negative if they arrive in reverse, so
+/// the jitter of all but the first and last packet of a burst cancels (journal/capacity-estimation.md).
 class ArrivalRecorder {
  public:
   /// Call once for each distinct, authentic packet.
-  void record_arrival(std::uint64_t number, bool is_back_to_back, bool is_full_size, TimePoint arrival) {
-    ++received_count_;
-    if (is_full_size) highest_full_size_number_ = std::max(highest_full_size_number_, number);
-    if (number < highest_number_) return;
-    if (number > highest_number_ + 1) ++gap_count_;
-    if (is_back_to_back && number == highest_number_ + 1 && highest_number_ != 0) {
-      ++pair_count_;
-      pair_time_ += std::max(arrival - highest_arrival_, 0ns);
-    }
-    highest_number_ = number;
-    highest_arrival_ = arrival;
-  }
-
-  void fill_feedback(Feedback& feedback, TimePoint now) const {
-    if (highest_number_ == 0) return;
-    feedback.highest_packet_number = highest_number_;
-    feedback.missing_packet_count = highest_number_ - received_count_;
-    feedback.arrival_microseconds = to_wire_microseconds(highest_arrival_);
-    feedback.delay_microseconds = to_wire_microseconds(now) - feedback.arrival_microseconds;
-    feedback.short_packet_run = highest_number_ - highest_full_size_number_;
-    feedback.gap_count = gap_count_;
-    feedback.pair_count = pair_count_;
-    feedback.pair_nanoseconds = static_cast<std::uint64_t>(pair_time_.count());
-  }
+  void record_arrival(std::uint64_t number, bool is_back_to_back, bool is_full_size, TimePoint arrival);
+  void fill_feedback(Feedback& feedback, TimePoint now);
 
   /// Returns the runs of lost packets per packet that the peer has sent in the session.
   [[nodiscard]] double get_loss_event_rate() const {
-    return static_cast<double>(gap_count_) / static_cast<double>(highest_number_ + 1);
+    return static_cast<double>(reported_gap_count_) / static_cast<double>(highest_number_ + 1);
   }
 
  private:
+  struct Arrival {
+    std::uint64_t number = 0;
+    TimePoint time;
+    bool is_back_to_back = false;
+    bool is_paired = false;  ///< Its pair with the previous packet has been counted.
+  };
+  /// The pairs since the last precise measurement.
+  struct Measurement {
+    double pair_count = 0;
+    double run_count = 0;  ///< Runs of adjacent pairs.
+    double nanoseconds = 0;
+  };
+
+  Arrival& get_slot(std::uint64_t number) { return history_[number & (history_.size() - 1)]; }
+  Arrival* find_arrival(std::uint64_t number);
+  void grow_history(std::uint64_t depth);
+  void add_pair(const Arrival& first, Arrival& second, bool precedes_pair);
+  void report_pairs();
+
+  std::vector<Arrival> history_ = std::vector<Arrival>(2);  // A power of two. It grows with the depth of reordering.
+  std::uint64_t first_known_number_ = 0;                    // The history may lack earlier packets that have arrived.
   std::uint64_t highest_full_size_number_ = 0;
   std::uint64_t highest_number_ = 0;
   std::uint64_t received_count_ = 0;
-  std::uint64_t gap_count_ = 0;
+  std::uint64_t gap_count_ = 0;  // Falls when late packets close a gap.
   std::uint64_t pair_count_ = 0;
-  TimePoint highest_arrival_;
-  Duration pair_time_{};
+  Measurement measurement_;
+  double jitter_variance_ = 0;  // Of one arrival, in square nanoseconds. Only reordering reveals it.
+
+  // The totals on the wire never decrease.
+  std::uint64_t reported_gap_count_ = 0;
+  std::uint64_t reported_pair_count_ = 0;
+  std::uint64_t reported_pair_nanoseconds_ = 0;
 };
 
 }  // namespace crossflow

@@ -70,6 +70,11 @@ void CongestionController::remove_window() {
   channel_sample_ = excess_sample_ = {};
 }
 
+void CongestionController::accelerate_growth() {
+  constexpr double kSpeed = 8;
+  if (window_) window_->growth_speed = kSpeed;
+}
+
 void CongestionController::end_provisional_bound(bool is_confirmed) {
   const std::optional<double> odds = std::exchange(fallback_odds_, std::nullopt);
   if (odds && !is_confirmed) max_channel_odds_ = std::min(max_channel_odds_, *odds);
@@ -87,7 +92,7 @@ void CongestionController::add_report(const Report& report, TimePoint now) {
   // Growth slows with the queue, as TCP's does, but little with the distance, so that a long link recovers in seconds.
   const Duration growth_round_time = kMinGrowthRoundTime + base_round_time_ / 4 + queueing_delay_;
   const double elapsed_rounds = to_seconds(now - std::exchange(report_time_, now)) / to_seconds(growth_round_time);
-  if (window_) window_->round_count += elapsed_rounds;
+  if (window_) window_->round_count += window_->growth_speed * elapsed_rounds;
   if (window_ && window_->round_count > kExpiryRounds) window_.reset();
 
   // The sender that has most of the bottleneck keeps a deep queue short. One with less yields only to loss.

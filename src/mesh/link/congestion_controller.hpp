@@ -6,7 +6,6 @@
 
 #include "mesh/link/loss_sample.hpp"
 #include "mesh/link/pacer.hpp"
-#include "mesh/link/path_loss.hpp"
 
 namespace crossflow {
 
@@ -38,6 +37,8 @@ class CongestionController {
   void reset_loss_bound();
   /// Call when a link has stopped sharing this controller, because its loss caused the window.
   void remove_window();
+  /// Call it instead if that is not certain. The window then grows quickly until the next overflow.
+  void accelerate_growth();
   void add_report(const Report& report, TimePoint now);
   void record_send(ByteCount byte_count, TimePoint now) {
     if (window_) pacer_.record_send(byte_count, now);
@@ -50,13 +51,13 @@ class CongestionController {
   /// Returns the rate of the smallest window. Call it after a report.
   [[nodiscard]] Rate get_min_rate() const;
   [[nodiscard]] double get_max_channel_loss() const { return max_channel_odds_ / (1 + max_channel_odds_); }
-  PathLossComparator& get_path_losses() { return path_losses_; }
 
  private:
   struct Window {
     double overflow_packets = 0;  ///< The size at which the last overflow occurred.
     double delivery_ratio = 1;    ///< The fraction of that size which arrived.
     double round_count = 0;       ///< Since then.
+    double growth_speed = 1;      ///< The factor by which `round_count` advances.
     double drain_ratio = 1;       ///< The factor by which drain_shared_queue() has lowered `overflow_packets`.
 
     [[nodiscard]] double get_packets() const;
@@ -98,7 +99,6 @@ class CongestionController {
   Duration excess_delay_{};
   TimePoint report_time_;
   TimePoint overflow_time_ = TimePoint::min();
-  PathLossComparator path_losses_;
 };
 
 }  // namespace crossflow

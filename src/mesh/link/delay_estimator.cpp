@@ -8,6 +8,8 @@ namespace {
 /// Short, because clock drift and a change of range look like queueing until the minimum expires.
 constexpr Duration kOneWayPeriod = 3s;
 constexpr Duration kRoundTripPeriod = 60s;
+/// A terrestrial route can change at any time.
+constexpr Duration kBackhaulRoundTripPeriod = 3s;
 /// A longer delay from arrival to processing is a pause of this node, which does not predict the next delay.
 constexpr Duration kMaxProcessingDelay = 100ms;
 
@@ -27,7 +29,7 @@ void DelayEstimator::add_sample(const SentPacket& packet, const Feedback& feedba
   const Duration modelled_queueing = packet.departure - packet.send_time;
   const Duration peer_delay = feedback.delay_microseconds * 1us;
   latest_round_trip_ = std::max(arrival - packet.send_time - peer_delay, 0ns);
-  min_round_trip_.add_sample(latest_round_trip_, kRoundTripPeriod, now);
+  min_round_trip_.add_sample(latest_round_trip_, is_backhaul_ ? kBackhaulRoundTripPeriod : kRoundTripPeriod, now);
 
   // An increase is followed faster than a decrease, because timeouts are derived from this value.
   const Duration error =

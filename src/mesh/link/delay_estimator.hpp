@@ -10,6 +10,8 @@ namespace crossflow {
 
 class DelayEstimator {
  public:
+  explicit DelayEstimator(bool is_backhaul) : is_backhaul_(is_backhaul) {}
+
   /// `packet` is the highest one that `feedback` reports, and `arrival` the receive timestamp of the feedback.
   void add_sample(const SentPacket& packet, const Feedback& feedback, TimePoint arrival, TimePoint now);
 
@@ -35,6 +37,7 @@ class DelayEstimator {
     Duration previous_{};
   };
 
+  bool is_backhaul_;
   std::optional<std::uint32_t> clock_offset_microseconds_;  // Includes the one-way delay of the first sample.
   WindowedMinimum min_one_way_delay_;
   WindowedMinimum min_round_trip_;

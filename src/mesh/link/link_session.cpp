@@ -33,6 +33,9 @@ constexpr ByteCount kTypicalFeedbackBytes = 200;
 constexpr Duration kMaxContinuedFeedbackTime = 1ms;
 /// The queueing delay that a backhaul may have beyond the pacer's target.
 constexpr Duration kMaxBackhaulQueue = 10ms;
+/// The ages up to which the feedback of another backhaul shows the present queue, if it is busy and if it is idle.
+constexpr Duration kBusyReportAge = 50ms;
+constexpr Duration kIdleReportAge = 1s;
 /// A fading downlink with a longer queue of packets takes no new data, so the rounds must not count on it.
 constexpr Duration kMaxFadeQueueTime = 200ms;
 constexpr Duration kMaxRoundTripTimeout = 3s;
@@ -72,14 +75,17 @@ LinkSession::LinkSession(const LinkSettings& settings, Role role, SessionKeys ke
       control_pacer_(select_queue_target(settings.poll_interval) / 2, now),
       handoff_sender_(std::in_place, settings, sealer_, counters),
       liveness_(/*can_fade=*/!is_backhaul_, now),
+      delay_(is_backhaul_),
       capacity_(settings.symbol_format.get_datagram_bytes()),
-      path_loss_(keys.peer.role == Role::Ground && settings.backhaul_controller
-                     ? settings.backhaul_controller->get_path_losses().add_path()
-                     : nullptr),
+      group_(keys.peer.role == Role::Ground ? settings.backhaul_group.get() : nullptr),
+      path_(group_ != nullptr ? group_->add_path() : std::make_shared<BackhaulGroup::Path>()),
       policer_(settings.symbol_format.get_datagram_bytes()),
       messages_(settings.port, observer, counters) {
   status_.peer = std::move(keys.peer);
-  select_congestion_controller(now);
+  if (group_ == nullptr) {
+    path_->controller = std::make_shared<CongestionController>(settings.symbol_format.get_datagram_bytes(),
+                                                               settings.poll_interval, is_backhaul_, now);
+  }
   set_plan(plan, now);
 }
 
@@ -195,9 +201,9 @@ void LinkSession::handle_feedback(const Feedback& feedback, bool is_current_epoc
 
 void LinkSession::update_estimates(const Feedback& feedback, TimePoint arrival, TimePoint now) {
   if (liveness_.is_overdue()) outage_packet_number_ = sealer_.get_last_number();
-  if (liveness_.is_overdue() && !is_backhaul_) congestion_->reset_loss_bound();
+  if (liveness_.is_overdue() && !is_backhaul_) get_controller().reset_loss_bound();
   const bool follows_outage = sent_packets_.get_acknowledged().number < outage_packet_number_;
-  const TimePoint previous_send_time = sent_packets_.get_acknowledged().send_time;
+  const SentPacket previous = sent_packets_.get_acknowledged();
   const SentPacket& packet = sent_packets_.acknowledge_packet(feedback.highest_packet_number);
   delay_.add_sample(packet, feedback, arrival, now);
   const std::uint64_t previous_lost_count = capacity_.get_lost_packet_count();
@@ -208,17 +214,7 @@ void LinkSession::update_estimates(const Feedback& feedback, TimePoint arrival, 
   if (capacity_.get_sample_count() > previous_sample_count) measurement_time_ = now;
   // The packets in flight were sent faster than the link has turned out to be, which explains their loss.
   if (capacity_.get_link_rate() < previous_link_rate / 2) outage_packet_number_ = sealer_.get_last_number();
-  const bool has_long_queue = is_backhaul_ && capacity_.has_standing_queue() &&
-                              delay_.get_queueing_delay() > pacer_.get_queue_target() + kMaxBackhaulQueue;
-  long_queue_start_ = has_long_queue ? get_earliest(long_queue_start_, arrival) : std::nullopt;
-  if (path_loss_) settings_.backhaul_controller->get_path_losses().add_sample(*path_loss_, sample, now);
-  select_congestion_controller(now);
-  congestion_->add_report(
-      {sample, previous_send_time, delay_.get_min_round_trip() + feedback_scheduler_.get_current_interval(),
-       delay_.get_queueing_delay(), capacity_.has_standing_queue(), long_queue_start_, capacity_.get_link_rate(),
-       delay_.get_excess_delay()},
-      now);
-  policer_.add_sample(sample, congestion_->get_min_rate(), capacity_.get_link_rate(), now);
+  update_congestion(sample, previous, feedback.delay_microseconds * 1us, now);
   counters_.lost_packets += capacity_.get_lost_packet_count() - previous_lost_count;
   if (carries_data_) path_mtu_.add_feedback(feedback);
   apply_estimates();
@@ -241,15 +237,32 @@ void LinkSession::update_estimates(const Feedback& feedback, TimePoint arrival, 
   status_.confirmed_send_time = packet.send_time;
 }
 
-void LinkSession::select_congestion_controller(TimePoint now) {
-  const std::shared_ptr<CongestionController>& shared = settings_.backhaul_controller;
-  if (path_loss_ && !path_loss_->is_separate) {
-    congestion_ = shared;
-  } else if (!congestion_ || congestion_ == shared) {
-    if (congestion_) congestion_->remove_window();
-    congestion_ = std::make_shared<CongestionController>(settings_.symbol_format.get_datagram_bytes(),
-                                                         settings_.poll_interval, is_backhaul_, now);
-  }
+void LinkSession::update_congestion(const LossSample& sample, const SentPacket& previous, Duration peer_delay,
+                                    TimePoint now) {
+  const Duration queueing_delay = delay_.get_queueing_delay();
+  const auto get_common_delay = [&](Duration max_age) {
+    return group_ != nullptr ? group_->get_common_delay(*path_, now - max_age) : queueing_delay;
+  };
+  if (group_ != nullptr) group_->add_report(*path_, sample, queueing_delay, now);
+  // The shared controller must not answer a queue that the other busy links do not see.
+  const bool is_shared = group_ != nullptr && group_->is_shared(*path_);
+  const Duration controlled_delay = is_shared ? get_common_delay(kBusyReportAge) : queueing_delay;
+  const bool has_long_queue = is_backhaul_ && capacity_.has_standing_queue() &&
+                              controlled_delay > pacer_.get_queue_target() + kMaxBackhaulQueue;
+  long_queue_start_ = has_long_queue ? get_earliest(long_queue_start_, now) : std::nullopt;
+  get_controller().add_report(
+      {sample, previous.send_time, delay_.get_min_round_trip() + feedback_scheduler_.get_current_interval(),
+       controlled_delay, capacity_.has_standing_queue(), long_queue_start_, capacity_.get_link_rate(),
+       delay_.get_excess_delay()},
+      now);
+  policer_.add_sample(sample, get_controller().get_min_rate(), capacity_.get_link_rate(), now);
+  if (!is_backhaul_) return;
+  // The peer's delay includes the time in its socket. Only data is answered at once.
+  const Duration common_delay = get_common_delay(kIdleReportAge);
+  const bool reports_data = sent_packets_.get_acknowledged().data_packet_count > previous.data_packet_count;
+  const Duration lag = reports_data ? queueing_delay - common_delay + peer_delay : 0s;
+  in_flight_limit_.add_feedback(sample.get_delivered_count(), lag, round_time_ + common_delay, now);
+  status_.has_own_queue = in_flight_limit_.has_window();
 }
 
 /// An uplink may be too narrow for padded probes, so there only its messages reveal a black hole.
@@ -273,12 +286,10 @@ void LinkSession::apply_estimates() {
   const SymbolFormat& format = settings_.symbol_format;
   status_.loss = capacity_.get_loss();
   const std::optional<Rate> policed_capacity = policer_.get_capacity();
-  const std::optional<Rate> path_capacity = policed_capacity ? policed_capacity : congestion_->get_capacity();
-  const double channel_loss = std::min(status_.loss, path_capacity ? congestion_->get_max_channel_loss() : 1);
+  const std::optional<Rate> path_capacity = policed_capacity ? policed_capacity : get_controller().get_capacity();
+  const double channel_loss = std::min(status_.loss, path_capacity ? get_controller().get_max_channel_loss() : 1);
   const Rate link_capacity = capacity_.get_link_rate() * (1 - channel_loss);
   is_congested_ = policed_capacity || (path_capacity && *path_capacity < link_capacity);
-  const bool is_own_limit = policed_capacity || (is_congested_ && path_loss_ && path_loss_->is_separate);
-  status_.unshared_rate = is_own_limit ? *path_capacity : link_capacity;
   status_.capacity = (is_congested_ ? *path_capacity : link_capacity) * static_cast<double>(format.get_symbol_bytes()) /
                      static_cast<double>(format.get_datagram_bytes());
   status_.round_trip = delay_.get_min_round_trip();
@@ -321,11 +332,11 @@ void LinkSession::update_schedule(TimePoint now) {
   if (messages_.has_fragment()) wake_time_ = std::min(wake_time_, control_pacer_.get_send_time());
 
   const std::size_t queued_packets = handoff_sender_->get_queued_packets();
-  const std::size_t sendable_packets = get_sendable_packets();
+  const std::size_t sendable_packets = get_sendable_packets(now);
   // Waiting for a fifth of the queue to drain makes the bursts large on a fast link.
   TimePoint send_time = pacer_.get_send_time() + pacer_.get_queue_target() / 5;
   ready_time_ = pacer_.get_send_time() + static_cast<Duration::rep>(queued_packets) * packet_time;
-  if (const Pacer* pacer = congestion_->get_pacer()) {
+  if (const Pacer* pacer = get_controller().get_pacer()) {
     const ByteCount queued_bytes = queued_packets * settings_.symbol_format.get_datagram_bytes();
     send_time = std::max(send_time, pacer->get_send_time());
     ready_time_ = std::max(ready_time_, pacer->get_send_time() + pacer->get_link_time(queued_bytes));
@@ -363,10 +374,10 @@ void LinkSession::poll_transmit(TimePoint now, DatagramSink& sink) {
 }
 
 void LinkSession::send_data_packets(TimePoint now, DatagramSink& sink) {
-  const std::size_t sendable_packets = get_sendable_packets();
+  const std::size_t sendable_packets = get_sendable_packets(now);
   if (sendable_packets == 0 || now < pacer_.get_send_time()) return;
   ByteCount allowed_bytes = pacer_.get_allowed_bytes(now);
-  if (const Pacer* pacer = congestion_->get_pacer()) {
+  if (const Pacer* pacer = get_controller().get_pacer()) {
     if (now < pacer->get_send_time()) return;
     allowed_bytes = std::min(allowed_bytes, pacer->get_allowed_bytes(now));
   }
@@ -374,7 +385,7 @@ void LinkSession::send_data_packets(TimePoint now, DatagramSink& sink) {
   const std::size_t packet_count =
       std::min(sendable_packets, std::max(allowed_bytes / packet_bytes + 1, kMinBurstPackets));
   const ByteCount sent_bytes = handoff_sender_->send_packets(packet_count, now, sink);
-  congestion_->record_send(sent_bytes, now);
+  get_controller().record_send(sent_bytes, now);
   const TimePoint departure = pacer_.record_send(sent_bytes, now);
   sent_packets_.record_data_burst(sealer_.get_last_number(), packet_count,
                                   pacer_.get_link_time(sent_bytes / packet_count), departure, now);
@@ -446,7 +457,7 @@ bool LinkSession::needs_packet_train(TimePoint now) const {
     return capacity_.has_bottleneck() && !liveness_.is_standby() && !liveness_.has_unanswered_probe() &&
            now >= measurement_time_ + std::max(kMinTrainInterval, kTrainIntervalInLinkTimes * train_time);
   }
-  return !is_backhaul_ && train_count_ < kMaxTrainCount &&
+  return (!is_backhaul_ || status_.peer->role == Role::Ground) && train_count_ < kMaxTrainCount &&
          pacer_.get_link_time(kInitialWindowPackets * settings_.symbol_format.get_datagram_bytes()) <=
              pacer_.get_queue_target();
 }
@@ -519,15 +530,21 @@ ProactiveRepair LinkSession::get_proactive_repair() const {
           get_min_proactive_margin(to_seconds(window_time) / to_seconds(round_time_ + 1ns))};
 }
 
-std::size_t LinkSession::get_sendable_packets() const {
+std::size_t LinkSession::get_sendable_packets(TimePoint now) const {
   const std::size_t queued_packets = handoff_sender_->get_queued_packets();
   const bool has_measured_data = capacity_.has_rate_sample() && sent_packets_.get_acknowledged().data_packet_count > 0;
-  if (queued_packets == 0 || has_measured_data) return queued_packets;
-  const ByteCount window_bytes = capacity_.get_link_rate() * kInitialWindowTime;
-  const std::size_t window =
-      std::max(window_bytes / settings_.symbol_format.get_datagram_bytes(), kInitialWindowPackets);
+  if (queued_packets == 0 || (has_measured_data && !is_backhaul_)) return queued_packets;
+  const std::size_t in_flight_count = sent_packets_.get_data_packets_in_flight();
+  std::size_t free_packets = 0;
+  if (has_measured_data) {
+    const Duration oldest_age = in_flight_count > 0 ? now - sent_packets_.get_oldest_departure() : 0s;
+    free_packets = in_flight_limit_.get_free_packets(in_flight_count, oldest_age);
+  } else {
+    const ByteCount window_bytes = capacity_.get_link_rate() * kInitialWindowTime;
+    const std::size_t window = window_bytes / settings_.symbol_format.get_datagram_bytes();
+    free_packets = subtract_saturating(std::max(window, kInitialWindowPackets), in_flight_count);
+  }
   // A window that opens one packet at a time would never produce a pair.
-  const std::size_t free_packets = subtract_saturating(window, sent_packets_.get_data_packets_in_flight());
   return free_packets < kMinBurstPackets ? 0 : std::min(queued_packets, free_packets);
 }
 

@@ -5,12 +5,13 @@
 
 #include "base/crypto/handshake.hpp"
 #include "mesh/link/arrival_recorder.hpp"
+#include "mesh/link/backhaul_group.hpp"
 #include "mesh/link/capacity_estimator.hpp"
-#include "mesh/link/congestion_controller.hpp"
 #include "mesh/link/delay_estimator.hpp"
 #include "mesh/link/feedback_scheduler.hpp"
 #include "mesh/link/handoff_receiver.hpp"
 #include "mesh/link/handoff_sender.hpp"
+#include "mesh/link/in_flight_limit.hpp"
 #include "mesh/link/liveness_monitor.hpp"
 #include "mesh/link/message_multiplexer.hpp"
 #include "mesh/link/pacer.hpp"
@@ -59,7 +60,8 @@ class LinkSession final : public Session {
   void handle_feedback(const Feedback& feedback, bool is_current_epoch, TimePoint arrival, TimePoint now);
   void update_estimates(const Feedback& feedback, TimePoint arrival, TimePoint now);
   void update_black_hole_status();
-  void select_congestion_controller(TimePoint now);
+  void update_congestion(const LossSample& sample, const SentPacket& previous, Duration peer_delay, TimePoint now);
+  [[nodiscard]] CongestionController& get_controller() const { return *path_->controller; }
   void apply_estimates();
   void update_schedule(TimePoint now);
 
@@ -72,7 +74,7 @@ class LinkSession final : public Session {
   std::uint32_t send_control_packet(bool is_probe, std::uint32_t skipped_handoffs, TimePoint now, DatagramSink& sink);
 
   [[nodiscard]] ProactiveRepair get_proactive_repair() const;
-  [[nodiscard]] std::size_t get_sendable_packets() const;
+  [[nodiscard]] std::size_t get_sendable_packets(TimePoint now) const;
   [[nodiscard]] bool must_reset_handoffs() const;
   [[nodiscard]] bool can_send_fragment(TimePoint now) const;
 
@@ -98,11 +100,12 @@ class LinkSession final : public Session {
   PlannedEnd planned_end_;
   DelayEstimator delay_;
   CapacityEstimator capacity_;
-  std::shared_ptr<PathLoss> path_loss_;  // Set if the link can share LinkSettings::backhaul_controller.
-  std::shared_ptr<CongestionController> congestion_;
+  BackhaulGroup* group_;  // Null unless the link has joined LinkSettings::backhaul_group.
+  std::shared_ptr<BackhaulGroup::Path> path_;
+  InFlightLimit in_flight_limit_;
   PolicerLimit policer_;
   OptionalTime long_queue_start_;
-  bool is_congested_ = false;  // congestion_ or policer_ allows less than capacity_.
+  bool is_congested_ = false;  // The controller or policer_ allows less than capacity_.
   PathMtuMonitor path_mtu_;
   unsigned train_count_ = 0;
   TimePoint measurement_time_;  // Of the last rate sample or packet train.

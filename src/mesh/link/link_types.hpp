@@ -20,7 +20,7 @@ inline constexpr FeatureSet kOperationsFeature = 1;  ///< Telemetry, commands an
 inline constexpr FeatureSet kBackhaulFeature = 16;   ///< The messages of backhaul.proto that 0.3.0 lacks.
 inline constexpr FeatureSet kSupportedFeatures = kOperationsFeature | kBackhaulFeature;
 
-class CongestionController;
+class BackhaulGroup;
 class RepairScheme;
 
 struct LinkSettings {
@@ -31,8 +31,8 @@ struct LinkSettings {
   Duration poll_interval = 1ms;
   FeatureSet features = kSupportedFeatures;
   double open_loop_loss = 0;  ///< The loss that an open-loop session must expect.
-  /// If set, the links to ground nodes share this controller. Every other session has its own.
-  std::shared_ptr<CongestionController> backhaul_controller;
+  /// If set, the links to ground nodes join it. Every other session has its own congestion controller.
+  std::shared_ptr<BackhaulGroup> backhaul_group;
 };
 
 /// A slower direction cannot carry the handshake and the keepalives of a session.
@@ -62,13 +62,12 @@ inline constexpr std::size_t kMessageChannelCount = 4;
 inline constexpr std::size_t kMaxLinkMessageBytes = 64 << 10;
 
 struct LinkStatus {
-  std::optional<NodeIdentity> peer;  ///< Set while a session is up.
-  bool is_usable = false;            ///< Up, not silent and not draining: new handoffs may start.
-  bool is_silent = false;            ///< Up, but feedback is overdue.
-  Rate capacity;                     ///< Estimated symbol bytes a second, net of loss and framing.
-  Rate unshared_rate;     ///< UDP payload that the path delivers, without the congestion window that backhauls share.
-  double loss = 0;        ///< Estimated fraction of sent packets that are lost.
-  Duration round_trip{};  ///< The minimum, without queueing.
+  std::optional<NodeIdentity> peer;     ///< Set while a session is up.
+  bool is_usable = false;               ///< Up, not silent and not draining: new handoffs may start.
+  bool is_silent = false;               ///< Up, but feedback is overdue.
+  Rate capacity;                        ///< Estimated symbol bytes a second, net of loss and framing.
+  double loss = 0;                      ///< Estimated fraction of sent packets that are lost.
+  Duration round_trip{};                ///< The minimum, without queueing.
   std::size_t outstanding_symbols = 0;  ///< Handed to this link and not yet released by the peer.
   std::size_t unconfirmed_symbols = 0;  ///< Held by this link until the peer confirms them.
   std::size_t receiving_symbols = 0;    ///< Held by this link until Link::deliver_received_rows().
@@ -78,6 +77,7 @@ struct LinkStatus {
   bool is_one_way = false;              ///< A downlink that has no uplink of its own.
   bool is_open_loop = false;            ///< The session has no feedback, so the satellite sends by its plan.
   bool is_mtu_black_hole = false;       ///< Only short packets arrive, so the link is not usable.
+  bool has_own_queue = false;           ///< A backhaul's receiver, or a queue that the others lack, limits it.
   FeatureSet features = 0;              ///< Those that both ends support. Final once the link is usable.
   Rate message_rate;                    ///< What the message channels can deliver together.
   /// How long a symbol occupies the sender's memory, and the receiver's credit, if half of the repairs are proactive.

@@ -1,6 +1,7 @@
 // Remembers when unacknowledged packets were sent, with one record for each burst.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <deque>
 
@@ -46,6 +47,13 @@ class SentPacketLog {
   [[nodiscard]] std::uint64_t get_data_packet_count() const { return data_packet_count_; }
   [[nodiscard]] std::size_t get_data_packets_in_flight() const {
     return data_packet_count_ - acknowledged_.data_packet_count;
+  }
+  /// Returns when the burst of the oldest data packet in flight departed. Requires such a packet.
+  [[nodiscard]] TimePoint get_oldest_departure() const {
+    const auto has_packet_in_flight = [this](const Burst& burst) {
+      return burst.last_packet.data_packet_count > acknowledged_.data_packet_count;
+    };
+    return std::ranges::find_if(bursts_, has_packet_in_flight)->last_packet.departure;
   }
 
  private:

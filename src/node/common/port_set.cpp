@@ -6,7 +6,7 @@
 #include "base/core/random.hpp"
 #include "base/crypto/credentials.hpp"
 #include "base/wire/packet.hpp"
-#include "mesh/link/congestion_controller.hpp"
+#include "mesh/link/backhaul_group.hpp"
 
 namespace crossflow {
 namespace {
@@ -54,14 +54,14 @@ PortSet::PortSet(const NodeSettings& settings, Credentials& credentials, PortObs
       schedule_(make_schedule(settings.contacts)),
       station_certificates_(settings.station_certificates),
       key_offer_acceptor_(credentials, now),
-      link_settings_{/*port=*/0,
-                     settings.symbol_format,
-                     baselines != nullptr ? baselines->get_repair_scheme(settings.coding) : nullptr,
-                     settings.poll_interval,
-                     kSupportedFeatures & ~settings.disabled_features,
-                     settings.open_loop_loss,
-                     std::make_shared<CongestionController>(settings.symbol_format.get_datagram_bytes(),
-                                                            settings.poll_interval, /*is_backhaul=*/true, now)},
+      link_settings_{
+          /*port=*/0,
+          settings.symbol_format,
+          baselines != nullptr ? baselines->get_repair_scheme(settings.coding) : nullptr,
+          settings.poll_interval,
+          kSupportedFeatures & ~settings.disabled_features,
+          settings.open_loop_loss,
+          std::make_shared<BackhaulGroup>(settings.symbol_format.get_datagram_bytes(), settings.poll_interval, now)},
       seed_(seed),
       standby_time_(now + kStandbyDelay) {
   ports_.reserve(settings.ports.size());
@@ -163,7 +163,10 @@ void PortSet::transmit_datagrams(TimePoint now, DatagramSink& sink) {
   if (buffered_bytes > 0) delay_standby(now + kStandbyDelay);
   update_standby(now);
   if (credit_pool_.get_wake_time().value_or(TimePoint::max()) <= now) rebalance_credit(now);
-  for (PortIndex port = 0; port < size(); ++port) {
+  std::optional<PortIndex> first_backhaul;
+  for (std::size_t index = 0; index < size(); ++index) {
+    const auto port = static_cast<PortIndex>((first_transmit_port_ + index) % size());
+    const std::uint64_t sent_count = get_link(port).get_counters().sent_data_packets;
     if (TunnelRequester* requester = ports_[port].tunnel_requester.get()) {
       if (auto request = requester->poll_transmit(now, sink)) tunnel_messages_.push_back(std::move(*request));
     }
@@ -171,7 +174,12 @@ void PortSet::transmit_datagrams(TimePoint now, DatagramSink& sink) {
     ports_[port].link.poll_transmit(now, tunnel != nullptr ? *tunnel : sink);
     if (tunnel != nullptr) tunnel->take_replies(tunnel_messages_, now);
     if (ports_[port].was_usable != get_status(port).is_usable) usability_change_time_ = now;
+    if (!first_backhaul && ports_[port].has_had_ground_peer &&
+        get_link(port).get_counters().sent_data_packets > sent_count)
+      first_backhaul = port;
   }
+  // The first link to send can use all that the backhauls' congestion window allows, so they take turns.
+  if (first_backhaul) first_transmit_port_ = *first_backhaul + 1;
 }
 
 void PortSet::update_standby(TimePoint now) {

@@ -120,6 +120,7 @@ class PortSet final : public Egress, public FleetTransport, private LinkObserver
   bool is_uplink_reachable_ = false;
   std::vector<RoutedMessage> tunnel_messages_;
   std::vector<Port> ports_;
+  PortIndex first_transmit_port_ = 0;
   std::vector<ReceivedMessage> received_messages_;
   ByteCount max_buffered_bytes_ = 0;
   TimePoint standby_time_;

@@ -66,20 +66,20 @@ void StationNode::update_weights(TimePoint now) {
     const LinkStatus& status = get_ports().get_status(port);
     const std::uint64_t sent_symbols = forwarder_.get_sent_symbols(port);
     const std::uint64_t released_symbols = sent_symbols - status.outstanding_symbols;
-    const Duration delay =
+    backhaul.delay =
         backhaul.delay_meter.measure_delay(sent_symbols + forwarder_.get_queued_symbols(port), released_symbols, now);
     const bool has_progress = std::exchange(backhaul.released_symbols, released_symbols) < released_symbols;
     // A distant node is not slow, although a lost packet needs a second round trip.
     if (selector_.is_selectable(port))
-      samples.push_back({*status.peer, std::max(0ns, delay - 2 * status.round_trip), has_progress});
+      samples.push_back({*status.peer, std::max(0ns, backhaul.delay - 2 * status.round_trip), has_progress});
   }
   weights_.update_weights(samples, now);
   for (auto& [port, backhaul] : backhauls_) {
     const LinkStatus& status = get_ports().get_status(port);
     const std::size_t withheld_symbols = subtract_saturating(status.outstanding_symbols, status.unconfirmed_symbols);
     const bool withholds_credit = withheld_symbols > status.unconfirmed_symbols + status.credit_symbols;
-    backhaul.is_lagging =
-        weights_.is_outrun(status.peer->id) || (withholds_credit && weights_.has_long_delay(status.peer->id));
+    backhaul.is_lagging = weights_.is_outrun(status.peer->id) ||
+                          ((withholds_credit || status.has_own_queue) && weights_.has_long_delay(status.peer->id));
   }
 }
 
@@ -100,19 +100,19 @@ void StationNode::send_weights(const ReturnRoute& route, TimePoint now) {
   forward_reply({.route = route, .reply_payload = std::move(payload)}, now);
 }
 
+// Steering moves no stream that has started, and older satellites do not steer. As a last resort, the station treats a
+// lagging node as failed, although its incomplete segments must then be sent again.
 void StationNode::update_path_states(TimePoint now) {
-  if (backhauls_.empty()) return;
-  Rate max_rate;
-  for (const auto& [port, backhaul] : backhauls_)
-    max_rate = std::max(max_rate, get_ports().get_status(port).unshared_rate);
-  const Rate equal_part = max_rate / static_cast<double>(backhauls_.size());
+  constexpr Duration kMaxDelay = 4s;
+  constexpr Duration kBackoffLifetime = 5min;
   for (auto& [port, backhaul] : backhauls_) {
     const LinkStatus& status = get_ports().get_status(port);
-    const ByteCount queued_bytes = forwarder_.get_queued_bytes(port);
-    // Steering moves no stream that has started, and older satellites do not steer.
-    if (backhaul.is_lagging && queued_bytes > relay_buffer_bytes_ / 2) backhaul.slow_path.avoid_path(now);
-    const bool is_slow = backhaul.slow_path.update_verdict(status.unshared_rate, equal_part, queued_bytes, now);
-    const PathState usable_state = is_slow ? PathState::Slow : PathState::Working;
+    if (backhaul.is_lagging && now >= backhaul.bypass_end_time &&
+        (backhaul.delay > kMaxDelay || forwarder_.get_queued_bytes(port) > relay_buffer_bytes_ / 2)) {
+      if (now > backhaul.bypass_end_time + kBackoffLifetime) backhaul.bypass_backoff.reset_delay();
+      backhaul.bypass_end_time = now + backhaul.bypass_backoff.take_delay();
+    }
+    const PathState usable_state = now < backhaul.bypass_end_time ? PathState::Slow : PathState::Working;
     if (!selector_.set_path_state(port, status.is_mtu_black_hole ? PathState::Blocked : usable_state)) continue;
     forwarder_.reassign_batches();
     get_controller().handle_input_change(now);

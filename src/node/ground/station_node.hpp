@@ -1,12 +1,12 @@
 // A ground station: passes data and requests from its antennas to the ground nodes. It has no durable state.
 #pragma once
 
+#include "base/core/backoff.hpp"
 #include "mesh/forwarding/station_forwarder.hpp"
 #include "node/common/mesh_node.hpp"
 #include "node/ground/backhaul_meter.hpp"
 #include "node/ground/delay_meter.hpp"
 #include "node/ground/ground_weights.hpp"
-#include "node/ground/slow_path_detector.hpp"
 #include "node/ground/station_reporter.hpp"
 
 namespace crossflow {
@@ -23,10 +23,12 @@ class StationNode final : public MeshNode {
  private:
   /// A session with a ground node.
   struct Backhaul {
-    SlowPathDetector slow_path;
     DelayMeter delay_meter;
+    Duration delay{};
     std::uint64_t released_symbols = 0;
     bool is_lagging = false;  ///< The ground node or its path holds up its queue, and not the station's uplink.
+    Backoff bypass_backoff{10s, 5min, /*factor=*/4};
+    TimePoint bypass_end_time = TimePoint::min();
   };
 
   StationNode(const NodeSettings& settings, const NodeEnvironment& environment, TimePoint now);

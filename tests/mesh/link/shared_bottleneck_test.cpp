@@ -2,7 +2,7 @@
 #include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
-#include "mesh/link/congestion_controller.hpp"
+#include "mesh/link/backhaul_group.hpp"
 #include "tests/mesh/link/link_pair.hpp"
 
 namespace crossflow {
@@ -112,8 +112,7 @@ class SharedBottleneck {
   /// With a `slow_path`, the last link takes that hop instead.
   void add_backhaul_links(double loss = 0, NextHop slow_path = nullptr) {
     LinkPairOptions options{.conditions = {1000_mbps, kBackhaulDelay, loss}, .receiver_role = Role::Ground};
-    options.settings.backhaul_controller =
-        std::make_shared<CongestionController>(kPacketBytes, 1ms, /*is_backhaul=*/true, kStartTime);
+    options.settings.backhaul_group = std::make_shared<BackhaulGroup>(kPacketBytes, 1ms, kStartTime);
     for (int index = 0; index < 4; ++index) add_link(options);
     if (slow_path) pairs_.back()->forward.next_hop = std::move(slow_path);
   }
@@ -206,8 +205,7 @@ struct AlternatingBackhauls {
   static LinkPairOptions make_options() {
     LinkPairOptions options{.conditions = {20_mbps, 30ms}, .receiver_role = Role::Ground};
     options.settings.poll_interval = 1ms;
-    options.settings.backhaul_controller =
-        std::make_shared<CongestionController>(kPacketBytes, 1ms, /*is_backhaul=*/true, kStartTime);
+    options.settings.backhaul_group = std::make_shared<BackhaulGroup>(kPacketBytes, 1ms, kStartTime);
     return options;
   }
 
@@ -224,40 +222,82 @@ struct AlternatingBackhauls {
   int file_count = 0;
 };
 
-double get_unshared_mbps(const LinkPair& pair) { return pair.sender.get_status().unshared_rate / 1_mbps; }
+double get_capacity_mbps(const LinkPair& pair) { return pair.sender.get_status().capacity / 1_mbps; }
 
 TEST(SharedBottleneckTest, PolicedPathIsFoundAmongBackhaulsThatSendInTurns) {
   AlternatingBackhauls backhauls;
   backhauls.send_files(backhauls.other, backhauls.policed, 25s);
-  EXPECT_LT(get_unshared_mbps(backhauls.policed), 5);
-}
-
-TEST(SharedBottleneckTest, CommonPolicerSeparatesNoBackhaulsThatSendInTurns) {
-  AlternatingBackhauls backhauls;
-  backhauls.other.forward.next_hop = std::ref(backhauls.policer);
-  for (int second = 0; second < 300; ++second) {
-    backhauls.send_files(backhauls.other, backhauls.policed, 1s);
-    ASSERT_GT(std::min(get_unshared_mbps(backhauls.other), get_unshared_mbps(backhauls.policed)), 10) << second;
-  }
-}
-
-TEST(SharedBottleneckTest, CommonPolicerBelowTheSmallestWindowSeparatesNoBackhauls) {
-  AlternatingBackhauls backhauls;
-  backhauls.policer = make_policer(0.5_mbps, 25'000);
-  backhauls.other.forward.next_hop = std::ref(backhauls.policer);
-  backhauls.send_files(backhauls.other, backhauls.policed, 15s);
-  const double rate_ratio = get_unshared_mbps(backhauls.other) / get_unshared_mbps(backhauls.policed);
-  RecordProperty("rate_ratio", std::to_string(rate_ratio));
-  // Expected to fail: the idle link keeps its rate. With two ground nodes, a ratio under 0.25 makes a path slow.
-  EXPECT_NONFATAL_FAILURE(EXPECT_GE(rate_ratio, 0.25), "rate_ratio");
+  EXPECT_LT(get_capacity_mbps(backhauls.policed), 5);
+  EXPECT_GT(get_capacity_mbps(backhauls.other), 15);
 }
 
 TEST(SharedBottleneckTest, PolicedPathIsFoundWhileTheOtherBackhaulIsIdle) {
   AlternatingBackhauls backhauls;
   backhauls.send_files(backhauls.policed, backhauls.policed, 25s);
-  const double unshared_mbps = get_unshared_mbps(backhauls.policed);
-  // Expected to fail: an idle link does not show whether the policer is on its path too.
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(unshared_mbps, 5), "unshared_mbps");
+  EXPECT_LT(get_capacity_mbps(backhauls.policed), 5);
+  EXPECT_GT(get_capacity_mbps(backhauls.other), 15);
+}
+
+TEST(SharedBottleneckTest, BackhaulsThatSendInTurnsFillACommonPolicerWithoutFloodingIt) {
+  AlternatingBackhauls backhauls;
+  backhauls.other.forward.next_hop = std::ref(backhauls.policer);
+  backhauls.send_files(backhauls.other, backhauls.policed, 300s);
+  const ByteCount received_bytes =
+      (backhauls.other.receiver.received_symbols + backhauls.policed.receiver.received_symbols) * kPacketBytes;
+  EXPECT_GT(received_bytes, 0.9 * 2_mbps * 300s);
+  EXPECT_LT(backhauls.other.sender.get_counters().sent_bytes + backhauls.policed.sender.get_counters().sent_bytes,
+            1.5 * 2_mbps * 300s);
+}
+
+TEST(SharedBottleneckTest, DeepQueueOnOnePathHoldsLittleDataAndSlowsNoOtherBackhaul) {
+  SharedBottleneck network({3300_mbps, 4'000'000});
+  // Like a shaper that passes bursts whole, it spreads no pair.
+  DropTailQueue path{20_mbps, 100'000'000};
+  network.add_backhaul_links(/*loss=*/0, [&](ByteCount byte_count, TimePoint now) {
+    const Duration delay = path.add_packet(byte_count, now);
+    return std::optional(kStartTime + (now + delay - kStartTime) / 20ms * 20ms + 20ms);
+  });
+  network.run_for(8s);
+  const Measurement measurement = network.run_for(1s);
+  EXPECT_GT(measurement.goodput - measurement.min_link_goodput, 0.9 * 3000 / 3300);
+  EXPECT_GT(measurement.min_link_goodput, 0.8 * 20 / 3300);
+  EXPECT_LT(path.busy_until, kStartTime + 9s + 400ms);
+}
+
+TEST(SharedBottleneckTest, BackhaulRegainsItsRateAfterItsDelayRises) {
+  LinkPairOptions options{.conditions = {40_mbps, 20ms}, .receiver_role = Role::Ground};
+  options.settings.poll_interval = 1ms;
+  LinkPair pair(options);
+  pair.measure_efficiency(5s);
+  pair.forward.next_hop = [link = DropTailQueue{40_mbps}, random = Random(1), last = kStartTime](
+                              ByteCount byte_count, TimePoint now) mutable {
+    last =
+        std::max(last, now + link.add_packet(byte_count, now) + 280ms + from_seconds(0.004 * random.draw_fraction()));
+    return std::optional(last);
+  };
+  pair.measure_efficiency(12s);
+  EXPECT_GT(pair.measure_efficiency(10s), 0.9);
+}
+
+TEST(SharedBottleneckTest, JitterThatReordersLowersNeitherTheEstimateNorTheRate) {
+  for (const Rate rate : {100_mbps, 20_mbps}) {
+    SCOPED_TRACE(rate / 1_mbps);
+    LinkPairOptions options{.conditions = {100_mbps, 10ms}};
+    options.settings.poll_interval = 1ms;
+    LinkPair pair(options);
+    pair.forward.next_hop = [link = DropTailQueue{rate, 500'000}, random = Random(1)](ByteCount byte_count,
+                                                                                      TimePoint now) mutable {
+      if (link.is_full(now)) return OptionalTime();
+      return OptionalTime(now + link.add_packet(byte_count, now) + 10ms + from_seconds(0.01 * random.draw_fraction()));
+    };
+    for (int file = 0; file < 20; ++file) {
+      pair.sender.backlog_symbols = 22;
+      pair.run_for(500ms);
+    }
+    EXPECT_GT(pair.sender.get_status().capacity / rate, 0.85);
+    EXPECT_GT(pair.measure_efficiency(5s) * (100_mbps / rate), 0.75);
+    EXPECT_LT(pair.sender.get_status().capacity / rate, 1.2);
+  }
 }
 
 TEST(SharedBottleneckTest, BackhaulTellsOverflowFromRandomLoss) {
@@ -354,7 +394,7 @@ TEST(SharedBottleneckTest, BurstOfLossLeavesNoLimitOnALossyLink) {
   LinkPair pair(options);
   pair.measure_efficiency(5s);
   pair.forward.filter = [random = Random(1)](ByteView /*datagram*/) mutable { return random.draw_fraction() < 0.15; };
-  ASSERT_TRUE(pair.run_until([&] { return pair.sender.get_status().unshared_rate < 2_mbps; }, 4s));
+  ASSERT_TRUE(pair.run_until([&] { return pair.sender.get_status().capacity < 2_mbps; }, 4s));
   pair.forward.filter = nullptr;
   EXPECT_GT(pair.measure_efficiency(60s), 0.88);
 }

@@ -65,6 +65,26 @@ TEST(SlowGroundNodeTest, StoreThatIsSlowForAllNodesIsNoFaultOfANode) {
   }
 }
 
+TEST(SlowGroundNodeTest, SlowUplinkOfTheStationMovesNoStartedStreamAndIsNoFaultOfANode) {
+  for (const Rate rate : {0.5_mbps, 4_mbps}) {
+    TestScenario scenario(1, 1, 2);
+    scenario.duration_s = 200;
+    scenario.add_link(0, scenario.get_station(0), {20_mbps, 5ms});
+    for (int index = 0; index < 8; ++index) scenario.add_file(0, rate * 10s);
+    SimulationSetup setup = make_setup(scenario);
+    for (SimulatedPort& port : std::span(setup.hosts[scenario.get_station(0)].ports).last(2)) {
+      for (LinkInterval& interval : port.intervals) interval.conditions.rate = rate;
+    }
+    Simulation simulation(scenario, std::move(setup));
+    for (double time_s = 1; time_s < 80; ++time_s) {
+      simulation.run_until(time_s);
+      ASSERT_TRUE(list_station_faults(simulation, scenario).empty()) << time_s;
+    }
+    for (const Delivery& delivery : simulation.finish_run().deliveries)
+      EXPECT_LT(delivery.acknowledged_s.value(), 80 / 0.8) << rate / 1_mbps;
+  }
+}
+
 TEST(SlowGroundNodeTest, RestartedSatelliteFindsTheSegmentsThatItHadSteered) {
   TestScenario scenario(1, 1, 3);
   scenario.add_link(0, scenario.get_station(0), {40_mbps, 5ms, 0.01});
@@ -80,6 +100,18 @@ TEST(SlowGroundNodeTest, RestartedSatelliteFindsTheSegmentsThatItHadSteered) {
   for (const NodeStatistics& process : list_statistics(record, 0))
     sent_symbols += process.sender.original_symbols + process.sender.repair_symbols;
   EXPECT_LT(static_cast<double>(sent_symbols * SymbolFormat().get_symbol_bytes()), 1.05 * 48e6);
+}
+
+TEST(SlowGroundNodeTest, StartedStreamsOfASlowReceiverDoNotBlockTheStation) {
+  TestScenario scenario = make_steady_scenario();
+  scenario.relay_buffer_bytes = 2 << 20;
+  for (int index = 0; index < 6; ++index) scenario.add_file(0, 8'000'000, /*start_s=*/4, fmt::format("t{}", index));
+  scenario.slow_faults = {{5, 1000, /*is_store=*/false, scenario.get_ground_node(0), {.receive_rate = 1_mbps}}};
+  const RunRecord record = Simulation(scenario, make_setup(scenario)).finish_run();
+  ASSERT_TRUE(has_kept_promises(record));
+  // The downlink needs 17 s for the large files beside the small ones.
+  for (std::size_t row = record.deliveries.size() - 6; row < record.deliveries.size(); ++row)
+    EXPECT_LT(record.deliveries[row].acknowledged_s.value(), 4 + 17 + 5);
 }
 
 }  // namespace
