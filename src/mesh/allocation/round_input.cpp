@@ -1,6 +1,13 @@
 #include "mesh/allocation/round_input.hpp"
 
+#include <cmath>
+
 namespace crossflow {
+
+std::uint32_t compute_size_rank(double byte_count) {
+  // Unlike log2(), ilogb() is exact, so all coordinators agree.
+  return std::min<std::uint32_t>(std::ilogb((1 + byte_count) * (1 + byte_count)), kRanksPerPriority - 1);
+}
 
 double FlowState::get_demand_bytes() const {
   double byte_count = 0;

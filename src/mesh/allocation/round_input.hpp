@@ -19,6 +19,8 @@ using TenantKey = std::uint32_t;
 /// for each doubling of the unsent bytes.
 inline constexpr std::uint32_t kRanksPerPriority = 128;
 inline constexpr std::uint32_t kPriorityCount = 3;
+/// Returns the part of a rank that depends on the size, which is below kRanksPerPriority.
+std::uint32_t compute_size_rank(double byte_count);
 /// Enough for the files that one flow can finish between a report and its effect.
 inline constexpr std::size_t kMaxDemandClasses = 4;
 /// A tenant may send this much time at its share as express data, without waiting for a grant.

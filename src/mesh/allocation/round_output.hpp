@@ -9,7 +9,7 @@ namespace crossflow {
 
 /// Increase this in each release that changes the output for any input. The parts of two versions do not fit together,
 /// so their domains solve separate rounds.
-inline constexpr std::uint32_t kSolverVersion = 4;
+inline constexpr std::uint32_t kSolverVersion = 5;
 
 /// The terms on which a downlink competes for its station's backhaul.
 struct BackhaulClaim {
@@ -78,6 +78,7 @@ struct RoundOutput {
   std::vector<TenantShare> shares;              ///< Sorted by tenant.
   std::map<TenantKey, TenantAccount> accounts;
   UsageMap usage;
+  std::uint64_t pivot_count = 0;  ///< Of the minimum-cost flow. It measures the work without a clock.
 };
 
 /// One satellite's part of a round, with the times in its own clock.

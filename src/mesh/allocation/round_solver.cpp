@@ -16,10 +16,10 @@
 namespace crossflow {
 namespace {
 
-// Each kind of cost outweighs the ones before it, except that a file of half the size is worth a detour of four hops.
+// Each kind of cost outweighs the ones before it, so the order of a tenant's files does not depend on their paths.
 constexpr std::int64_t kHopCost = 128;
-constexpr std::int64_t kRankCost = 2 * kHopCost;
-constexpr std::int64_t kPriorityCost = 10'000 * kHopCost;
+constexpr std::int64_t kRankCost = 256 * kHopCost;
+constexpr std::int64_t kPriorityCost = 4 * kRanksPerPriority * kRankCost;
 constexpr std::int64_t kTierCost = 10 * kPriorityCost;
 /// Parts of a tenant's target rate, in falling order of value. The first nine are the target. They spread a shortage
 /// or a surplus over the tenants, and a last tier without a limit leaves no capacity idle.
@@ -27,6 +27,7 @@ constexpr std::array kTierFractions = {0.06, 0.06, 0.08, 0.1, 0.15, 0.15, 0.2, 0
 /// Parts of a tenant's floor rate. They precede every tier of any target.
 constexpr std::array kFloorTierFractions = {0.15, 0.2, 0.25, 0.2, 0.1, 0.1};
 constexpr std::int64_t kTierCount = std::ssize(kFloorTierFractions) + std::ssize(kTierFractions) + 1;
+constexpr std::int64_t kSurplusTierCount = 4;
 /// The highest part of a share that no account can take. After headers, it is 0.86.
 constexpr double kMaxFloorFraction = 0.9;
 /// Beyond this load a crosslink costs three times as much, so that it keeps room for bursts if a detour is short.
@@ -35,6 +36,16 @@ constexpr double kPreferredLoad = 0.9;
 constexpr double kFadingLinkLoad = 0.35;
 /// A tenant's oldest file gets this part of its rate, which is over a tenth of its share after headers.
 constexpr double kOldestFileFraction = 0.125;
+/// A flow is link-limited if its satellite's links need over this part of the time in which its tenant finishes. From
+/// twice that part it should fill them. The margin covers links that neighbors share, and links that end.
+constexpr double kLinkLimitedTimeRatio = 0.4;
+/// Links that carry over this part of the tenant's mean rate until it finishes limit nothing.
+constexpr double kMaxLimitingCapacity = 0.75;
+/// A tenant's time counts as at least this, so that no flow of a few small files is link-limited.
+constexpr double kMinTenantSeconds = 5;
+/// A tenant's link-limited flows get up to this part of its rate early, but behind files of this part of their size.
+constexpr double kEarlyRateFraction = 0.5;
+constexpr double kEarlySizeFraction = 1.0 / 256;
 /// The queue in front of a bottleneck covers the jitter between rounds. That is a sum over the hops, so it grows with
 /// the square root of the period. This is the queue, in seconds, for a period of one second.
 constexpr double kQueueSeconds = 0.45;
@@ -71,9 +82,10 @@ class RoundSolver {
     add_queue_arcs();
     add_tenant_arcs();
     add_file_arcs();
-    const std::vector<BytesPerSecond> rates = solve_circulation(ground_ + 1 + pools_.size(), arcs_);
-    write_ports(rates);
-    write_grants(rates);
+    const Circulation circulation = solve_circulation(ground_ + 1 + pools_.size(), ground_, arcs_);
+    output_.pivot_count = circulation.pivot_count;
+    write_ports(circulation.flows);
+    write_grants(circulation.flows);
     write_fallback_fractions();
     return std::move(output_);
   }
@@ -84,9 +96,11 @@ class RoundSolver {
     std::uint32_t satellite = 0;
     std::uint32_t tenant = 0;
     std::uint32_t pool = 0;
-    std::size_t first_arc = 0;  ///< For the oldest file if `has_oldest_file`, and then one for each class.
+    std::size_t first_arc = 0;  ///< For the oldest file if `has_oldest_file`, for `early_rate`, and for each class.
     std::size_t end_arc = 0;
     bool has_oldest_file = false;
+    BytesPerSecond early_rate = 0;  ///< Positive if the flow is link-limited.
+    std::uint32_t early_size_rank = 0;
   };
 
   /// The flows of one tenant with equal terms. A share moves only between them, so a domain's terms serve its own data.
@@ -216,6 +230,7 @@ class RoundSolver {
     for (const MeshLink& link : links_) {
       if (link.to == ground_) max_downlink_capacity = std::max(max_downlink_capacity, link.capacity);
     }
+    std::vector<PathArc> reversed_arcs;
     for (const MeshLink& link : links_) {
       // Without ties the optimum is unique, so similar inputs give similar routes.
       const auto tie_breaker = static_cast<std::int64_t>(derive_seed(input_.satellites[link.from].id, link.port) % 8);
@@ -225,7 +240,12 @@ class RoundSolver {
       const BytesPerSecond preferred_rate = std::floor(std::min(kPreferredLoad * link.capacity, fade_limit));
       arcs_.push_back({link.from, link.to, preferred_rate, cost});
       arcs_.push_back({link.from, link.to, link.capacity - preferred_rate, 3 * cost});
+      reversed_arcs.push_back({link.to, link.from, static_cast<double>(cost)});
     }
+    // The simplex starts from the cheapest paths, and with every tenant at its target.
+    const PathTree paths = find_shortest_paths(ground_ + 1, reversed_arcs, ground_);
+    for (const std::uint32_t vertex : std::span(paths.vertices).subspan(1))
+      arcs_[2 * paths.last_arcs[vertex]].initial_state = ArcState::InTree;
   }
 
   /// The one feedback loop on rates: a queue above its target is supply, and one below it is a sink.
@@ -247,7 +267,7 @@ class RoundSolver {
       // Only relayed data forms a queue.
       const double target = inflow[index] > 0 ? std::min(target_bytes[index], satellite.max_queue_bytes) : 0;
       const BytesPerSecond excess = (satellite.queued_bytes - target) / correction_seconds;
-      if (excess > 0) arcs_.push_back({ground_, index, excess, -(kTierCount + 1) * kTierCost});
+      if (excess > 0) arcs_.push_back({ground_, index, excess, -(kTierCount + 1) * kTierCost, ArcState::Saturated});
       if (excess < 0) arcs_.push_back({index, ground_, -excess, kTierCost / 2});
     }
   }
@@ -259,15 +279,19 @@ class RoundSolver {
       const BytesPerSecond floor_rate = pool_fraction * tenant.floor_rate;
       const BytesPerSecond target_rate = pool_fraction * tenant.target_rate;
       std::int64_t tier = kTierCount;
-      for (const double fraction : kFloorTierFractions)
-        arcs_.push_back({ground_, vertex, fraction * floor_rate, -tier-- * kTierCost});
+      const auto add_tier = [&](BytesPerSecond rate) {
+        const ArcState state = tier > kSurplusTierCount ? ArcState::Saturated : ArcState::Empty;
+        arcs_.push_back({ground_, vertex, rate, -tier-- * kTierCost, state});
+      };
+      for (const double fraction : kFloorTierFractions) add_tier(fraction * floor_rate);
       BytesPerSecond remaining_floor = floor_rate;
       for (const double fraction : kTierFractions) {
         const BytesPerSecond covered_rate = std::min(remaining_floor, fraction * target_rate);
         remaining_floor -= covered_rate;
-        arcs_.push_back({ground_, vertex, fraction * target_rate - covered_rate, -tier-- * kTierCost});
+        add_tier(fraction * target_rate - covered_rate);
       }
-      arcs_.push_back({ground_, vertex++, tenant.demand_bytes / period_, -kTierCost});
+      add_tier(tenant.demand_bytes / period_);
+      ++vertex;
     }
   }
 
@@ -286,8 +310,45 @@ class RoundSolver {
     }
   }
 
+  /// Shortest first would leave the largest backlogs for last, when their satellites' links cannot carry the share.
+  void assign_early_rates() {
+    std::vector<BytesPerSecond> exit_capacities(ground_);
+    BytesPerSecond downlink_capacity = 0;
+    for (const MeshLink& link : links_) {
+      exit_capacities[link.from] += link.capacity;
+      if (link.to == ground_) downlink_capacity += link.capacity;
+    }
+    // A share grows as other tenants finish, so no tenant needs longer than the whole fleet.
+    double fleet_seconds = 0;
+    std::vector<BytesPerSecond> budgets;
+    for (const TenantRound& tenant : tenants_) {
+      fleet_seconds += tenant.demand_bytes / std::max(1.0, downlink_capacity);
+      budgets.push_back(kEarlyRateFraction * tenant.target_rate);
+    }
+    std::vector<std::pair<double, Flow*>> limited_flows;
+    for (Flow& flow : flows_) {
+      const TenantRound& tenant = tenants_[flow.tenant];
+      const double tenant_seconds = std::min(fleet_seconds, tenant.demand_bytes / std::max(1.0, tenant.share));
+      if (exit_capacities[flow.satellite] * tenant_seconds > kMaxLimitingCapacity * tenant.demand_bytes) continue;
+      const double link_seconds = flow.state->get_demand_bytes() / exit_capacities[flow.satellite];
+      const double load = link_seconds / (kLinkLimitedTimeRatio * std::max(kMinTenantSeconds, tenant_seconds)) - 1;
+      if (load > 0) limited_flows.emplace_back(-load, &flow);
+    }
+    std::ranges::sort(limited_flows);
+    // A tenant's flows have equal ranks, because the shorter one would take the links that two of them share.
+    std::map<std::uint32_t, std::uint32_t> size_ranks;
+    for (const auto& [negated_load, flow] : limited_flows) {
+      const std::uint32_t size_rank = compute_size_rank(kEarlySizeFraction * flow->state->get_demand_bytes());
+      flow->early_size_rank = size_ranks.try_emplace(flow->tenant, size_rank).first->second;
+      flow->early_rate =
+          std::min(budgets[flow->tenant], std::min(1.0, -negated_load) * exit_capacities[flow->satellite]);
+      budgets[flow->tenant] -= flow->early_rate;
+    }
+  }
+
   void add_file_arcs() {
     select_oldest_files();
+    assign_early_rates();
     for (Flow& flow : flows_) {
       const auto add_arc = [&](std::uint32_t rank, double byte_count) {
         arcs_.push_back({ground_ + 1 + flow.pool, flow.satellite, byte_count / period_,
@@ -299,6 +360,13 @@ class RoundSolver {
         const double byte_count =
             std::min(kOldestFileFraction * tenants_[flow.tenant].target_rate * period_, state.get_demand_bytes());
         add_arc(state.classes.front().rank / kRanksPerPriority * kRanksPerPriority, byte_count);
+        state.subtract_grant(0, byte_count);
+      }
+      if (flow.early_rate > 0 && !state.classes.empty()) {
+        const DemandClass last = state.classes.back();
+        const double byte_count = std::min(flow.early_rate * period_, last.bytes);
+        add_arc(std::min(last.rank, last.rank / kRanksPerPriority * kRanksPerPriority + flow.early_size_rank),
+                byte_count);
         state.subtract_grant(0, byte_count);
       }
       for (const DemandClass& demand : state.classes) add_arc(demand.rank, demand.bytes);

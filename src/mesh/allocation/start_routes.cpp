@@ -1,6 +1,7 @@
 #include "mesh/allocation/start_routes.hpp"
 
 #include <limits>
+#include <utility>
 
 #include "base/core/random.hpp"
 #include "mesh/allocation/spare_routes.hpp"
@@ -34,9 +35,16 @@ class StartRouteFinder {
   }
 
  private:
+  /// From a vertex to the ground.
+  struct Path {
+    std::uint32_t first_link = 0;
+    std::uint32_t next_vertex = 0;
+    std::uint32_t hop_count = UINT32_MAX;
+    Duration delay{};
+  };
   struct LabelTree {
     std::uint8_t label = 0;
-    PathTree paths;
+    std::vector<Path> paths;  ///< By vertex.
   };
   struct Candidate {
     Duration delay{};
@@ -60,13 +68,22 @@ class StartRouteFinder {
       reversed_arcs.push_back({link.to, link.from, is_excluded ? kInfinity : factor * get_length(index)});
       ++index;
     }
-    trees_.push_back({static_cast<std::uint8_t>(label), find_shortest_paths(ground_ + 1, reversed_arcs, ground_)});
+    const PathTree tree = find_shortest_paths(ground_ + 1, reversed_arcs, ground_);
+    std::vector<Path> paths(ground_ + 1);
+    paths[ground_].hop_count = 0;
+    for (const std::uint32_t vertex : std::span(tree.vertices).subspan(1)) {
+      const auto index = static_cast<std::uint32_t>(tree.last_arcs[vertex]);
+      const Path& rest = paths[links_[index].to];
+      paths[vertex] = {index, links_[index].to, rest.hop_count + 1, rest.delay + links_[index].delay + kHopDelay};
+    }
+    trees_.push_back({static_cast<std::uint8_t>(label), std::move(paths)});
   }
 
   template <typename Visit>
   void visit_links(const Candidate& candidate, Visit visit) const {
     std::size_t index = candidate.first_link;
-    for (; links_[index].to != ground_; index = candidate.tree->paths.last_arcs[links_[index].to]) visit(index);
+    for (std::uint32_t vertex = links_[index].to; vertex != ground_; vertex = candidate.tree->paths[vertex].next_vertex)
+      visit(std::exchange(index, candidate.tree->paths[vertex].first_link));
     visit(index);
   }
 
@@ -75,16 +92,12 @@ class StartRouteFinder {
     std::vector<Candidate> candidates;
     for (std::size_t first = first_link; first < end_link; ++first) {
       for (const LabelTree& tree : trees_) {
-        if (spare_rates_[first] == 0 || !tree.paths.is_reachable(links_[first].to)) continue;
-        Candidate candidate{{}, &tree, first};
-        unsigned hop_count = 0;
-        bool has_loop = false;
-        visit_links(candidate, [&](std::size_t index) {
-          candidate.delay += links_[index].delay + kHopDelay;
-          has_loop |= links_[index].to == links_[first].from;
-          ++hop_count;
-        });
-        if (!has_loop && hop_count <= kMaxStartRouteHops) candidates.push_back(candidate);
+        const MeshLink& link = links_[first];
+        if (spare_rates_[first] == 0 || tree.paths[link.to].hop_count >= kMaxStartRouteHops) continue;
+        std::uint32_t vertex = link.to;
+        while (tree.paths[vertex].hop_count > tree.paths[link.from].hop_count) vertex = tree.paths[vertex].next_vertex;
+        if (vertex != link.from)
+          candidates.push_back({link.delay + kHopDelay + tree.paths[link.to].delay, &tree, first});
       }
     }
     std::ranges::stable_sort(candidates, {}, &Candidate::delay);
@@ -95,7 +108,8 @@ class StartRouteFinder {
   void pack_routes(const std::vector<Candidate>& candidates, SatelliteAllocation& satellite) {
     std::vector<std::pair<std::size_t, BytesPerSecond>> previous_rates;
     for (const Candidate& candidate : candidates) {
-      BytesPerSecond rate = kInfinity;
+      BytesPerSecond rate = spare_rates_[candidate.first_link];
+      if (rate == 0) continue;
       visit_links(candidate, [&](std::size_t index) { rate = std::min(rate, spare_rates_[index]); });
       if (rate == 0) continue;
       const std::uint8_t label = candidate.tree->label;

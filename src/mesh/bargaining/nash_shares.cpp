@@ -5,7 +5,7 @@
 #include <numeric>
 #include <utility>
 
-#include "mesh/bargaining/min_cut.hpp"
+#include "mesh/bargaining/excess_router.hpp"
 #include "mesh/bargaining/minimum_rates.hpp"
 
 namespace crossflow {
@@ -28,8 +28,9 @@ class BargainingSolver {
         has_divided_min_rates_(has_divided_min_rates),
         satellite_flows_(problem.downlink_capacities.size()),
         satellite_links_(satellite_flows_.size()),
-        group_indices_(satellite_flows_.size(), kOutsideGroup),
-        fractions_(problem.remote_usage.size(), 1) {
+        is_in_group_(satellite_flows_.size()),
+        fractions_(problem.remote_usage.size(), 1),
+        router_(satellite_flows_.size(), problem.crosslinks) {
     for (const Flow& flow : problem.flows) satellite_flows_[flow.satellite].push_back(flow);
     for (const Crosslink& link : problem.crosslinks) satellite_links_[link.from].push_back(link);
     solution_.levels.assign(satellite_flows_.size(), -1);
@@ -38,14 +39,15 @@ class BargainingSolver {
 
   BargainingSolution solve_problem() {
     update_fractions();
+    // A fleet without a congested part then needs only one maximum flow.
+    exit_capacities_ = problem_.downlink_capacities;
+    groups_.assign(1, Group(satellite_flows_.size()));
+    std::iota(groups_[0].begin(), groups_[0].end(), 0);
+    refine_fractions();
     for (int decomposition = 1;; ++decomposition) {
       decompose_fleet();
       if (decomposition == kMaxDecompositions || update_fractions() < kFractionTolerance) break;
-      // The cuts seldom move, so most iterations need no maximum flow.
-      for (int update = 0; update < kMaxFractionUpdates; ++update) {
-        for (const Group& group : groups_) assign_level(group);
-        if (update_fractions() < kFractionTolerance / 2) break;
-      }
+      refine_fractions();
     }
     for (const Flow& flow : problem_.flows) {
       solution_.flow_rates.push_back(get_rate(flow));
@@ -58,9 +60,16 @@ class BargainingSolver {
   using Flow = BargainingProblem::Flow;
   using Crosslink = BargainingProblem::Crosslink;
   using Group = std::vector<std::uint32_t>;
-  static constexpr std::uint32_t kOutsideGroup = UINT32_MAX;
 
   using Terms = BargainingSolution::FlowTerms;
+
+  /// The cuts seldom move, so most iterations need no maximum flow.
+  void refine_fractions() {
+    for (int update = 0; update < kMaxFractionUpdates; ++update) {
+      for (const Group& group : groups_) assign_level(group);
+      if (update_fractions() < kFractionTolerance / 2) break;
+    }
+  }
 
   static BytesPerSecond get_entitlement(const Terms& terms, double level) {
     return level < 0 ? terms.min_rate * (1 + level) : terms.min_rate + terms.weight * level;
@@ -152,34 +161,27 @@ class BargainingSolver {
 
   /// Removes and returns the satellites whose links cannot carry their rates at the group's level.
   Group extract_congested(Group& group) {
-    const auto source = static_cast<std::uint32_t>(group.size());
-    const std::uint32_t sink = source + 1;
-    for (std::uint32_t index = 0; index < source; ++index) group_indices_[group[index]] = index;
-    cut_.reset_network(sink + 1);
-    for (std::uint32_t index = 0; index < source; ++index) {
-      BytesPerSecond excess = -exit_capacities_[group[index]];
-      for (const Flow& flow : satellite_flows_[group[index]]) excess += get_rate(flow);
-      if (excess > 0) cut_.add_arc(source, index, excess);
-      if (excess < 0) cut_.add_arc(index, sink, -excess);
-      for (const Crosslink& link : satellite_links_[group[index]]) {
-        if (group_indices_[link.to] != kOutsideGroup) cut_.add_arc(index, group_indices_[link.to], link.capacity);
-      }
+    std::vector<BytesPerSecond> excesses;
+    for (const std::uint32_t satellite : group) {
+      is_in_group_[satellite] = true;
+      excesses.push_back(-exit_capacities_[satellite]);
+      for (const Flow& flow : satellite_flows_[satellite]) excesses.back() += get_rate(flow);
     }
-    cut_.solve_cut(source, sink);
+    router_.route_supplies(group, excesses);
 
     const Group whole_group = std::exchange(group, {});
     Group congested;
     for (const std::uint32_t satellite : whole_group)
-      (cut_.is_on_source_side(group_indices_[satellite]) ? congested : group).push_back(satellite);
+      (router_.is_on_source_side(satellite) ? congested : group).push_back(satellite);
     for (const std::uint32_t satellite : congested) {
       for (const Crosslink& link : satellite_links_[satellite]) {
-        if (group_indices_[link.to] == kOutsideGroup || cut_.is_on_source_side(group_indices_[link.to])) continue;
+        if (!is_in_group_[link.to] || router_.is_on_source_side(link.to)) continue;
         // A link of the cut is saturated, so the other side must carry its flow.
         exit_capacities_[satellite] += link.capacity;
         exit_capacities_[link.to] -= link.capacity;
       }
     }
-    for (const std::uint32_t satellite : whole_group) group_indices_[satellite] = kOutsideGroup;
+    for (const std::uint32_t satellite : whole_group) is_in_group_[satellite] = false;
     return congested;
   }
 
@@ -187,11 +189,11 @@ class BargainingSolver {
   bool has_divided_min_rates_;
   std::vector<std::vector<Flow>> satellite_flows_;
   std::vector<std::vector<Crosslink>> satellite_links_;
-  std::vector<std::uint32_t> group_indices_;
+  std::vector<bool> is_in_group_;
   std::vector<double> fractions_;
   std::vector<BytesPerSecond> exit_capacities_;  ///< Out of the satellite's group, net of what enters the group there.
   std::vector<Group> groups_;
-  MinCutSolver cut_;
+  ExcessRouter router_;
   BargainingSolution solution_;
 };
 

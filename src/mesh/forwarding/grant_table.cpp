@@ -15,8 +15,7 @@ constexpr double kDemandMargin = 1.01;
 constexpr double kTransitDecrementSymbols = 8;
 
 std::uint32_t compute_rank(unsigned priority, double byte_count) {
-  return (kPriorityCount - 1 - priority) * kRanksPerPriority +
-         static_cast<std::uint32_t>(2 * std::log2(1 + byte_count));
+  return (kPriorityCount - 1 - priority) * kRanksPerPriority + compute_size_rank(byte_count);
 }
 
 /// The last class also holds the files that were not visited.

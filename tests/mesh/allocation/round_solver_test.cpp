@@ -53,6 +53,54 @@ TEST_F(RoundSolverTest, TheOldestFileGetsAnEighthBesideShorterOnes) {
   EXPECT_NEAR(output.satellites[2].grants.at(0).oldest_file_rate.to_bytes_per_second(), kDownlinkRate / 8, 10);
 }
 
+TEST_F(RoundSolverTest, AShorterFileGoesFirstHoweverLongItsPathIs) {
+  for (MemberId id = 3; id < 100; ++id) {
+    input.satellites.back().links.push_back({2, id, 1e7});
+    input.satellites.push_back({id, {{1, id - 1, 1e7}}});
+  }
+  add_flow(0, 7);
+  add_flow(99, 7, {kLargeFile.rank - 1, 7e8});
+  run_round();
+  EXPECT_EQ(get_granted_ratio(0), 0);
+  EXPECT_NEAR(get_granted_ratio(99), 1, 0.001);
+}
+
+/// Satellite 2 has a file of 10 MB, and a link of a fifth of the downlink's rate. That takes 50 s.
+class LinkLimitedFlowTest : public RoundSolverTest {
+ protected:
+  static DemandClass make_demand(double file_bytes, double total_bytes, std::uint32_t priority_rank = 1) {
+    return {priority_rank * kRanksPerPriority + compute_size_rank(file_bytes), total_bytes};
+  }
+  double get_early_ratio(DemandClass other_demand, BytesPerSecond link_rate = kDownlinkRate / 5) {
+    input.satellites[2].links[0].capacity = link_rate;
+    input.satellites[1].flows = {{.tenant = 7, .classes = {other_demand}}};
+    input.satellites[2].flows = {{.tenant = 7, .classes = {make_demand(1e7, 1e7)}}};
+    output = solve_round(input);
+    return get_granted_ratio(2);
+  }
+};
+
+TEST_F(LinkLimitedFlowTest, StartsOnceItsTenantWouldOtherwiseFinishFirst) {
+  EXPECT_EQ(get_early_ratio(make_demand(1e6, 2e8)), 0);
+  EXPECT_NEAR(get_early_ratio(make_demand(1e6, 4e7)), 0.2, 0.001);
+  EXPECT_NEAR(get_granted_ratio(1), 0.8, 0.001);
+}
+
+TEST_F(LinkLimitedFlowTest, WaitsIfItsLinkCanCarryTheWholeShare) {
+  EXPECT_EQ(get_early_ratio(make_demand(1e6, 2e6), kDownlinkRate), 0);
+}
+
+TEST_F(LinkLimitedFlowTest, WaitsForSmallAndUrgentFiles) {
+  EXPECT_EQ(get_early_ratio(make_demand(2e4, 4e7)), 0);
+  EXPECT_EQ(get_early_ratio(make_demand(4e7, 4e7, /*priority_rank=*/0)), 0);
+}
+
+TEST_F(LinkLimitedFlowTest, TakesAtMostHalfOfItsTenantsShareAndNothingOfAnother) {
+  add_flow(0, 8, make_demand(1e7, 1e7));
+  EXPECT_NEAR(get_early_ratio(make_demand(1e6, 4e6), 0.4 * kDownlinkRate), 0.25, 0.001);
+  EXPECT_NEAR(get_granted_ratio(0), 0.5, 0.001);
+}
+
 TEST_F(RoundSolverTest, RepaysTheTransitTimeOfOneBacklogDuringTheNextOne) {
   const auto get_ratio_after_transit = [&](double pending_bytes) {
     input.accounts.clear();
