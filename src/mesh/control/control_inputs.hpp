@@ -11,6 +11,15 @@
 
 namespace crossflow {
 
+/// Lets a simulator that scales all rates down scale the summaries on the links too.
+class SummaryCodec {
+ public:
+  virtual ~SummaryCodec() = default;
+  virtual std::string encode_summary(std::string summary) = 0;
+  /// Any node's codec inverts encode_summary().
+  virtual std::string decode_summary(const std::string& encoded) = 0;
+};
+
 struct ControlSettings {
   NodeId id = 0;
   Role role = Role::Satellite;
@@ -20,6 +29,7 @@ struct ControlSettings {
   Duration round_period = 200ms;  ///< The minimum. A larger or slower fleet has longer rounds.
   Duration poll_interval = 1ms;
   std::uint32_t solver_version = kSolverVersion;
+  SummaryCodec* summary_codec = nullptr;  ///< If null, announcements carry the serialized summaries.
 };
 
 struct ControlCounters {

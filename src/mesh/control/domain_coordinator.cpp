@@ -46,7 +46,9 @@ void DomainCoordinator::handle_report(const control::Report& report, TimePoint n
 
 void DomainCoordinator::handle_announcement(const control::Announcement& announcement, TimePoint now) {
   if (!announcement.has_summary() || announcement.solver_version() != context_.settings.solver_version) return;
-  const Result<control::Summary> summary = parse_summary(as_byte_view(announcement.summary()));
+  SummaryCodec* codec = context_.settings.summary_codec;
+  const Result<control::Summary> summary = parse_summary(
+      as_byte_view(codec != nullptr ? codec->decode_summary(announcement.summary()) : announcement.summary()));
   if (!summary) {
     ++context_.counters.malformed_messages;
     return;
@@ -144,7 +146,11 @@ void DomainCoordinator::publish_round(TimePoint now) {
   announcement.set_has_demand(has_demand());
   if (phase_ != Phase::Candidate) {
     const control::Summary summary = build_summary(now);
-    if (!readers_.empty() || summary.base_sequence() == 0) announcement.set_summary(summary.SerializeAsString());
+    if (!readers_.empty() || summary.base_sequence() == 0) {
+      SummaryCodec* codec = context_.settings.summary_codec;
+      announcement.set_summary(codec != nullptr ? codec->encode_summary(summary.SerializeAsString())
+                                                : summary.SerializeAsString());
+    }
     summaries_.add_summary(announcement, summary, round_.number);
   }
   directory_.add_announcement(std::nullopt, announcement, now);

@@ -18,14 +18,17 @@ constexpr double kInFlightBufferFraction = 0.75;
 
 MeshNode::MeshNode(const NodeSettings& settings, const NodeEnvironment& environment, TimePoint now)
     : Node(settings, environment, now),
-      controller_({.id = environment.credentials.get_identity().id,
-                   .role = environment.credentials.get_identity().role,
-                   .domain = settings.domain,
-                   .port_count = settings.ports.size(),
-                   .has_allocation = settings.routing == RoutingMode::Bargaining,
-                   .round_period = settings.round_period,
-                   .poll_interval = settings.poll_interval},
-                  *this, derive_seed(environment, SeedLabel::Control), now),
+      controller_(
+          {.id = environment.credentials.get_identity().id,
+           .role = environment.credentials.get_identity().role,
+           .domain = settings.domain,
+           .port_count = settings.ports.size(),
+           .has_allocation = settings.routing == RoutingMode::Bargaining,
+           .round_period = settings.round_period,
+           .poll_interval = settings.poll_interval,
+           .summary_codec =
+               environment.round_executor != nullptr ? environment.round_executor->get_summary_codec() : nullptr},
+          *this, derive_seed(environment, SeedLabel::Control), now),
       relay_buffer_bytes_(settings.relay_buffer_bytes),
       control_timer_(environment.control_timer),
       round_executor_(environment.round_executor) {}

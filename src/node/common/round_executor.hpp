@@ -12,6 +12,8 @@ class RoundExecutor {
   virtual ~RoundExecutor() = default;
   /// Passes solve_round(*input) to `callback` on the node's thread, at once or before a later poll.
   virtual void start_round(std::shared_ptr<const RoundInput> input, ControlInputs::RoundCallback callback) = 0;
+  /// Returns the value of ControlSettings::summary_codec.
+  virtual SummaryCodec* get_summary_codec() { return nullptr; }
 };
 
 /// Solves rounds as jobs, because a round of a large fleet would stop the node's links for too long.

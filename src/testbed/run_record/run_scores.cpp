@@ -2,8 +2,10 @@
 
 #include <boost/icl/interval_set.hpp>
 #include <cmath>
+#include <functional>
 
 #include "base/core/parallel_loop.hpp"
+#include "testbed/run_record/least_latencies.hpp"
 #include "testbed/run_record/share_oracle.hpp"
 
 namespace crossflow {
@@ -132,14 +134,14 @@ bool is_in_class(const ScenarioTransfer& transfer, double scale, std::string_vie
                                 : get_size_class(transfer.size_bytes, scale) == file_class;
 }
 
-LatencyScore score_latency(const Scenario& scenario, std::span<const Delivery> deliveries, std::size_t second_count,
-                           std::string_view file_class, std::optional<double> Delivery::* end_s) {
+LatencyScore score_latency(const Scenario& scenario, std::size_t second_count, std::string_view file_class,
+                           const std::function<std::optional<double>(RowIndex)>& get_end_s) {
   std::vector<double> latencies;
-  for (RowIndex row = 0; row < deliveries.size(); ++row) {
+  for (RowIndex row = 0; row < scenario.transfers.size(); ++row) {
     const ScenarioTransfer& transfer = scenario.transfers[row];
     if (transfer.duplicate_of || !scenario.is_submitted(row) || transfer.start_s >= second_count + 1) continue;
     if (!is_in_class(transfer, scenario.scale, file_class)) continue;
-    latencies.push_back((deliveries[row].*end_s).value_or(kInfinity) - std::max(0.0, transfer.start_s));
+    latencies.push_back(get_end_s(row).value_or(kInfinity) - std::max(0.0, transfer.start_s));
   }
   std::ranges::sort(latencies);
   const auto get_percentile = [&](std::size_t percent) {
@@ -152,10 +154,12 @@ LatencyScore score_latency(const Scenario& scenario, std::span<const Delivery> d
 void score_deliveries(const Scenario& scenario, std::span<const Delivery> deliveries, RunScores& scores) {
   constexpr std::string_view kClasses[] = {"small", "medium", "large", "urgent"};
   const std::size_t second_count = scores.seconds.size();
+  const std::vector<double> least_end_times = compute_least_end_times(scenario, scores.seconds);
   for (std::size_t index = 0; index < std::size(kClasses); ++index) {
-    scores.latencies[index] = score_latency(scenario, deliveries, second_count, kClasses[index], &Delivery::released_s);
-    scores.receipt_latencies[index] =
-        score_latency(scenario, deliveries, second_count, kClasses[index], &Delivery::acknowledged_s);
+    const auto score_class = std::bind_front(score_latency, std::cref(scenario), second_count, kClasses[index]);
+    scores.latencies[index] = score_class([&](RowIndex row) { return deliveries[row].released_s; });
+    scores.receipt_latencies[index] = score_class([&](RowIndex row) { return deliveries[row].acknowledged_s; });
+    scores.least_latencies[index] = score_class([&](RowIndex row) { return least_end_times[row]; });
   }
   double last_receipt_s = -kInfinity;
   for (RowIndex row = 0; row < deliveries.size(); ++row) {

@@ -36,6 +36,7 @@ struct RunScores : WindowScores {
   std::optional<double> efficiency;
   std::array<LatencyScore, 4> latencies;          ///< Small, medium and large files, and urgent files of any size.
   std::array<LatencyScore, 4> receipt_latencies;  ///< The same, but until the source has the receipt.
+  std::array<LatencyScore, 4> least_latencies;    ///< The same, but the least that the shares allow.
   std::optional<double> last_receipt_s;           ///< nullopt unless every file has its receipt.
 };
 

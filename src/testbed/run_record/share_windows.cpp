@@ -11,7 +11,6 @@ constexpr std::size_t kMinBackloggedSeconds = 30;
 constexpr std::size_t kMinIntervalSeconds = 3;
 
 struct ClassifiedSecond : TenantSecond {
-  bool is_backlogged = false;
   bool is_sustained = false;  ///< One of at least kMinIntervalSeconds consecutive backlogged seconds.
 };
 
@@ -20,8 +19,8 @@ std::vector<ClassifiedSecond> classify_seconds(std::span<const std::vector<Tenan
   std::size_t backlogged_count = 0;
   for (const std::vector<TenantSecond>& tenants : seconds) {
     const TenantSecond& sample = tenants[tenant];
-    samples.push_back({sample, sample.reachable_demand > sample.share * kBacklogFactor});
-    backlogged_count = samples.back().is_backlogged ? backlogged_count + 1 : 0;
+    samples.push_back({sample});
+    backlogged_count = samples.back().is_backlogged() ? backlogged_count + 1 : 0;
     if (backlogged_count < kMinIntervalSeconds) continue;
     for (ClassifiedSecond& recent : std::span(samples).last(kMinIntervalSeconds)) recent.is_sustained = true;
   }
@@ -39,19 +38,21 @@ std::optional<double> score_window(std::span<const ClassifiedSecond> window) {
   for (const ClassifiedSecond& sample : window) {
     decoded += sample.decoded;
     share += sample.share;
-    backlogged_count += sample.is_backlogged;
+    backlogged_count += sample.is_backlogged();
     sustained_count += sample.is_sustained;
     has_continuous_backlog &= sample.demand > sample.share * kBacklogFactor;
     is_stalled &= sample.reachable_demand > 0 && sample.decoded == 0;
   }
   // A window that ends during a short contact would count the bytes in flight as missing.
-  const std::size_t required_count = window.back().is_backlogged ? kMinBackloggedSeconds : kMinIntervalSeconds;
+  const std::size_t required_count = window.back().is_backlogged() ? kMinBackloggedSeconds : kMinIntervalSeconds;
   const bool is_scored = sustained_count >= kMinBackloggedSeconds || is_stalled ||
                          (has_continuous_backlog && backlogged_count >= required_count);
   return is_scored && share >= 1 ? std::optional(decoded / share) : std::nullopt;
 }
 
 }  // namespace
+
+bool TenantSecond::is_backlogged() const { return reachable_demand > share * kBacklogFactor; }
 
 TenantSecond sum_tenants(std::span<const TenantSecond> samples) {
   TenantSecond total;

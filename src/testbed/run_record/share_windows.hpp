@@ -15,6 +15,8 @@ struct TenantSecond {
   double share = 0;
   double decoded = 0;
   double reachable_demand = 0;  ///< The part of `demand` on satellites that have a path to the ground.
+
+  [[nodiscard]] bool is_backlogged() const;
 };
 
 TenantSecond sum_tenants(std::span<const TenantSecond> samples);

@@ -133,6 +133,7 @@ struct Scenario {
   /// Only `simulate` applies these two. nullopt is infinitely fast; a scenario that was read from files has both.
   std::optional<StorageSpeed> spool_speed;
   std::optional<StorageSpeed> store_speed;
+  double core_slowdown = 1;  ///< Only for `simulate`: how much longer than a server a satellite takes to solve a round.
 
   std::vector<ScenarioNode> nodes;  ///< The ground nodes are last.
   std::vector<ScenarioLink> links;

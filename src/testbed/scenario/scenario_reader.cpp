@@ -147,6 +147,7 @@ class ScenarioReader {
     scenario_.backhaul_delay =
         table.get_duration("backhaul_delay_ms", 1ms, 0, kMaxDelayMilliseconds).value_or(defaults.backhaul_delay);
     scenario_.backhaul_rate = table.get_rate("backhaul_rate_mbps").value_or(defaults.backhaul_rate) * overrides_.scale;
+    scenario_.core_slowdown = table.get_number("core_slowdown", 0, 1000).value_or(defaults.core_slowdown);
     stated_spool_speed_ = {table.get_rate("intake_rate_mbps"),
                            table.get_duration("spool_sync_ms", 1ms, 0, kMaxDelayMilliseconds)};
     stated_store_speed_ = {table.get_rate("store_rate_mbps"),

@@ -31,6 +31,7 @@ std::string format_settings(const Scenario& scenario) {
   add_key("ground_nodes", scenario.list_nodes(Role::Ground).size());
   add_key("backhaul_delay_ms", to_milliseconds(scenario.backhaul_delay));
   add_rate("backhaul_rate_mbps", scenario.backhaul_rate);
+  add_key("core_slowdown", scenario.core_slowdown);
   if (scenario.spool_speed) {
     add_rate("intake_rate_mbps", scenario.spool_speed->rate);
     add_key("spool_sync_ms", to_milliseconds(scenario.spool_speed->sync_latency));

@@ -44,7 +44,9 @@ SimulatedHost::SimulatedHost(HostSettings settings, const HostEnvironment& envir
       random_(seed),
       disk_(random_()),
       environment_(environment),
-      control_profile_(*environment.round_cache, seed),
+      control_profile_(
+          *environment.round_cache,
+          {environment.scenario.core_slowdown, settings_.node.poll_interval, environment.summary_codec.get()}, seed),
       memory_faults_{settings_.node.symbol_format.get_symbol_bytes(), Random(random_())} {}
 
 SimulatedHost::~SimulatedHost() {
@@ -75,6 +77,7 @@ void SimulatedHost::run_process(std::span<const NetworkInterface::ReceivedDatagr
   const TimePoint process_time = now_ + offset;
   Node& node = *process_->node;
   client_.set_time(now_);
+  control_profile_.advance_time(now_);
   while (process_->executor->advance_job(process_time)) {
     if (process_->has_crashed()) return kill_process();
   }
@@ -85,8 +88,8 @@ void SimulatedHost::run_process(std::span<const NetworkInterface::ReceivedDatagr
   interface_.finish_sending();
 
   const OptionalTime wake_time = get_earliest(node.get_wake_time(), process_->executor->get_wake_time());
-  wake_time_ =
-      std::min(wake_time ? *wake_time - offset : TimePoint::max(), client_.get_wake_time().value_or(TimePoint::max()));
+  wake_time_ = std::min({wake_time ? *wake_time - offset : TimePoint::max(),
+                         client_.get_wake_time().value_or(TimePoint::max()), control_profile_.get_wake_time()});
 }
 
 Result<> SimulatedHost::start_process(TimePoint now) {
@@ -184,6 +187,7 @@ void SimulatedHost::kill_process() {
   process_->kill_file_systems();
   exit_reports_.push_back(*get_report());
   interface_.reset_counters();
+  control_profile_.discard_rounds();
   process_.reset();
   client_.disconnect_node();
   has_disk_changed_ = true;

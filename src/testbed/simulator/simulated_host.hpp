@@ -12,6 +12,7 @@
 #include "testbed/simulator/memory_faults.hpp"
 #include "testbed/simulator/network_interface.hpp"
 #include "testbed/simulator/omitted_payload.hpp"
+#include "testbed/simulator/scaled_summary_codec.hpp"
 #include "testbed/simulator/simulated_client.hpp"
 #include "testbed/simulator/virtual_executor.hpp"
 #include "transfer/ground/receiver.hpp"
@@ -63,6 +64,7 @@ struct HostEnvironment {
   std::shared_ptr<const OmittedPayload> omitted_payload = std::make_shared<OmittedPayload>();
   std::size_t store_count = 1;
   std::shared_ptr<RoundCache> round_cache = std::make_shared<RoundCache>();
+  std::shared_ptr<SummaryCodec> summary_codec = make_summary_codec(scenario);
   std::span<SharedStoreSpeed> store_speeds;  ///< Of the first stores; further ones are unlimited.
 };
 

@@ -172,6 +172,18 @@ TEST(ScoreTest, UrgentFilesOfAnySizeHaveTheirOwnLatency) {
   EXPECT_THAT(evaluate_run(scenario, {}, observations).scores.latencies.back(), testing::FieldsAre("urgent", 2, 4, 4));
 }
 
+TEST(ScoreTest, LeastLatenciesFollowTheShareByPriorityAndThenSize) {
+  // Tenant a has 250,000 bytes a second.
+  const Scenario scenario = load_scenario(
+      {.transfers = "0,near,b,1e9\n0,far,a,2e7\n1.5,far,a,250000\n1,far,a,500000,urgent\n0,far,a,1e6,bulk"});
+  const RunScores scores = evaluate_run(scenario, {}, {}).scores;
+  const auto& [small, medium, large, urgent] = scores.least_latencies;
+  EXPECT_THAT(urgent.p99_s.value(), DoubleNear(2, 0.01));
+  EXPECT_THAT(small.p50_s.value(), DoubleNear(2.5, 0.01));
+  EXPECT_THAT(small.p99_s.value(), DoubleNear(87, 0.2));
+  EXPECT_EQ(medium.p99_s, 100) << "the rate has no limit after the scored time";
+}
+
 TEST(ScoreTest, ReceiptsAndReleasesHaveTheirOwnScores) {
   const Scenario scenario = load_scenario({.transfers = "1,far,a,1000\n1,far,a,3000"});
   RunObservations observations{.releases = {{scenario.get_file_key(0), 2}, {scenario.get_file_key(1), 101}},

@@ -44,6 +44,26 @@ TEST(AllocationTest, ANearbySlowDownlinkDelaysNoFile) {
   }
 }
 
+TEST(AllocationTest, AFileBehindASlowLinkEndsWithItsTenantsShorterFiles) {
+  TestScenario scenario = make_chain_scenario(make_link(20_mbps));
+  scenario.links.front().conditions.rate = 4_mbps;
+  scenario.add_file(0, 4_mbps * 30s);
+  for (int index = 0; index < 50; ++index) scenario.add_file(1, 16_mbps * 30s / 50);
+  // The links need 32 s. The oldest file's eighth alone would end this one after 40 s.
+  EXPECT_LT(run_without_payload(scenario).deliveries[0].released_s.value(), 36);
+}
+
+TEST(AllocationTest, ASlowCoreLengthensTheRounds) {
+  const auto count_rounds = [](double core_slowdown) {
+    TestScenario scenario = make_grid_scenario(/*bytes_per_flow=*/50'000'000);
+    scenario.duration_s = 10;
+    scenario.drain_s = 0;
+    scenario.core_slowdown = core_slowdown;
+    return list_statistics(run_without_payload(scenario), 0).at(0).control.coordinated_rounds;
+  };
+  EXPECT_LT(count_rounds(10'000), count_rounds(1) / 2);
+}
+
 TEST(AllocationTest, AHundredSlowTenantsGetTheirShares) {
   TestScenario scenario = make_chain_scenario(make_link(20_mbps));
   for (NodeIndex index = 0; index < 100; ++index)
