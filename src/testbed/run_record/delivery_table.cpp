@@ -63,6 +63,7 @@ DeliveryTotals sum_deliveries(const Scenario& scenario, std::span<const Delivery
     totals.acknowledged_count += delivery.acknowledged_s.has_value();
     totals.file_bytes += transfer.size_bytes;
     totals.released_bytes += delivery.released_s ? transfer.size_bytes : 0;
+    totals.refused_bytes += delivery.refusal_count > 0 ? transfer.size_bytes : 0;
   }
   return totals;
 }

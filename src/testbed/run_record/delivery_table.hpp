@@ -31,6 +31,7 @@ struct DeliveryTotals {
   std::size_t refusal_count = 0;
   std::uint64_t file_bytes = 0;
   std::uint64_t released_bytes = 0;
+  std::uint64_t refused_bytes = 0;  ///< Of the files that were refused at least once.
 };
 
 DeliveryTotals sum_deliveries(const Scenario& scenario, std::span<const Delivery> deliveries);

@@ -88,6 +88,10 @@ void add_scores(const RunScores& scores, Json& summary) {
     summary[fmt::format("{}_receipt_p50_s", latency.file_class)] = encode_optional(latency.p50_s);
     summary[fmt::format("{}_receipt_p99_s", latency.file_class)] = encode_optional(latency.p99_s);
   }
+  for (const LatencyScore& latency : scores.least_latencies) {
+    summary[fmt::format("{}_least_p50_s", latency.file_class)] = encode_optional(latency.p50_s);
+    summary[fmt::format("{}_least_p99_s", latency.file_class)] = encode_optional(latency.p99_s);
+  }
   summary["last_receipt_s"] = encode_optional(scores.last_receipt_s);
 }
 
@@ -100,6 +104,7 @@ void add_figures(const RunRecord& record, Json& summary) {
   summary["refusal_count"] = totals.refusal_count;
   summary["file_bytes"] = totals.file_bytes;
   summary["released_bytes"] = totals.released_bytes;
+  summary["refused_bytes"] = totals.refused_bytes;
   const FleetFigures figures = compute_fleet_figures(record.observations.reports);
   summary["non_innovative_fraction"] = encode_optional(figures.non_innovative_fraction);
   summary["mean_hop_count"] = encode_optional(figures.mean_hop_count);

@@ -51,8 +51,8 @@ Result<bool> simulate_scenario(const SimulateOptions& options) {
   ASSIGN_OR_RETURN(const Scenario scenario, read_scenario(options.run.scenario_directory, options.run.overrides));
   ASSIGN_OR_RETURN(const FileDescriptor lock, claim_run_directory(options.run.output_directory));
   ProtocolOptions protocol = options.run.protocol;
-  // A longer interval delays every hop of every control message, which lowers the shares.
-  protocol.poll_interval = protocol.poll_interval.value_or(NodeSettings{}.poll_interval);
+  // Scaled rates would select a longer interval, which delays every hop of a control message and lowers the shares.
+  if (scenario.scale < 1 && !protocol.poll_interval) protocol.poll_interval = NodeSettings{}.poll_interval;
   SimulationSetup setup = make_simulation_setup(scenario, protocol, options.has_payload);
   setup.thread_count = options.thread_count.value_or(select_thread_count(scenario));
   setup.description.figures.emplace_back("thread_count", std::uint64_t{setup.thread_count});

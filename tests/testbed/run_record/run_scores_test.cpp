@@ -208,6 +208,13 @@ TEST(ScoreTest, ByteDecodedTwiceCountsInItsFirstSecond) {
   EXPECT_THAT(progress, ElementsAre(testing::FieldsAre(2, 0, 0, 250), testing::FieldsAre(7, 0, 0, 750)));
 }
 
+TEST(ScoreTest, RefusedBytesCountEachFileOnce) {
+  const Scenario scenario = load_scenario({.transfers = "1,far,a,1000\n1,far,a,500"});
+  const RunObservations observations{
+      .submissions = {{0, 1, 1, SubmissionOutcome::Refused}, {0, 2, 2, SubmissionOutcome::Refused}, {1, 1, 1}}};
+  EXPECT_EQ(sum_deliveries(scenario, tabulate_deliveries(scenario, observations)).refused_bytes, 1000U);
+}
+
 TEST(ScoreTest, RefusedFileIsDemandFromItsAcceptanceButLateFromItsSubmission) {
   const Scenario scenario = load_scenario({.transfers = "1,far,a,1000"});
   const RunObservations observations{.submissions = {{0, 1, 1, SubmissionOutcome::Refused}, {0, 4, 4.5}},
