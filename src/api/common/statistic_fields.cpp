@@ -106,7 +106,7 @@ StatisticFields<ReceiverCounters> get_statistic_fields(const ReceiverCounters&) 
       {"expired_segments", Counter, &Record::expired_segments, "Incomplete segments that were dropped."},
       {"deferred_segments", Counter, &Record::deferred_segments,
        "Segments dropped because their file cannot be stored while others can. Their source sends them again."},
-      {"spilled_bytes", Counter, &Record::spilled_bytes, "Bytes of incomplete segments written to scratch space."},
+      {"spilled_bytes", Counter, &Record::spilled_bytes, "Bytes of segments written to scratch space."},
       {"released_files", Counter, &Record::released_files, "Files published by this node."},
       {"collected_attempts", Counter, &Record::collected_attempts, "Abandoned staging entries removed."},
       {"store_errors", Counter, &Record::store_errors, "Failed delivery store operations."},
@@ -117,6 +117,8 @@ StatisticFields<ReceiverCounters> get_statistic_fields(const ReceiverCounters&) 
       {"signatures", Counter, &Record::signatures, "Signatures made."},
       {"assembly_bytes", Gauge, &Record::assembly_bytes, "Memory that incomplete segments use."},
       {"store_backlog_bytes", Gauge, &Record::store_backlog_bytes, "Bytes that wait for the delivery store."},
+      {"store_queue_bytes", Gauge, &Record::store_queue_bytes, "The part of those bytes that is in scratch space."},
+      {"slow_stores", Gauge, &Record::slow_stores, "Delivery stores for which a segment has waited over 10 s."},
       {"failed_stores", Gauge, &Record::failed_stores, "Delivery stores that failed while another one worked."},
       {"is_store_down", Gauge, &Record::is_store_down, "1 while the delivery store fails."},
   };

@@ -81,6 +81,7 @@ void read_node_settings(ConfigurationTable& root, WallTime time_origin, NodeSett
   settings.relay_buffer_bytes = root.get_integer("relay_buffer_bytes", 64 << 10, std::uint64_t{1} << 40)
                                     .value_or(get_default_relay_buffer_bytes(settings));
   settings.max_assembly_bytes = root.get_integer("assembly_bytes", 1 << 20).value_or(settings.max_assembly_bytes);
+  settings.max_store_queue_bytes = root.get_integer("store_queue_bytes", 0);
   settings.express_file_bytes = root.get_integer("express_file_bytes", 0).value_or(settings.express_file_bytes);
   settings.striped_file_bytes = root.get_integer("striped_file_bytes", 0).value_or(settings.striped_file_bytes);
   settings.min_segment_bytes =

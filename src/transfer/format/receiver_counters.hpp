@@ -27,6 +27,8 @@ struct ReceiverCounters {
   // Gauges.
   std::uint64_t assembly_bytes = 0;
   std::uint64_t store_backlog_bytes = 0;
+  std::uint64_t store_queue_bytes = 0;  ///< The part of store_backlog_bytes that is on the scratch disk.
+  std::uint64_t slow_stores = 0;
   std::uint64_t failed_stores = 0;  ///< Of several stores, those that failed while another one worked.
   bool is_store_down = false;
   std::string last_store_error;

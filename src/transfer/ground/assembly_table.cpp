@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "base/core/arithmetic.hpp"
 #include "transfer/format/receipt.hpp"
 
 namespace crossflow {
@@ -10,6 +11,8 @@ namespace {
 constexpr std::size_t kMaxStreamCount = 500'000;
 /// How far memory may exceed max_assembly_bytes while the scratch disk is slow or fails, before streams are dropped.
 constexpr std::uint64_t kMaxExcessBytes = 512 << 20;
+/// Decoded segments leave the memory only at the end of their job, so it is short.
+constexpr std::uint64_t kMaxDecodedSpillBytes = 32 << 20;
 constexpr Duration kScratchRetryDelay = 500ms;
 constexpr Duration kExpiryCheckInterval = 30s;
 /// Longer than the interval at which a source queries a stream that it still needs.
@@ -62,6 +65,7 @@ void AssemblyTable::remove_entry(std::uint64_t stream_id) {
   const Entry* entry = find_entry(stream_id);
   if (entry == nullptr) return;
   get_byte_gauge(*entry) -= entry->counted_bytes;
+  if (entry->is_queued_on_disk) counters_.store_queue_bytes -= entry->counted_bytes;
   if (entry->file_digest) file_streams_.erase({*entry->file_digest, stream_id});
   if (entry->has_scratch_file) obsolete_paths_.push_back(get_scratch_path(*entry));
   entries_.erase(stream_id);
@@ -88,6 +92,10 @@ std::string AssemblyTable::get_scratch_path(const Entry& entry) const {
   return fmt::format("{}/{}", settings_.scratch_directory, entry.serial_number);
 }
 
+std::uint64_t AssemblyTable::get_waiting_memory_bytes() const {
+  return subtract_saturating(counters_.store_backlog_bytes - counters_.store_queue_bytes, running_bytes_);
+}
+
 std::set<DeliveryKey> AssemblyTable::poll(TimePoint now) {
   std::set<DeliveryKey> idle_files;
   if (now >= expiry_check_time_) idle_files = expire_entries(now);
@@ -106,7 +114,7 @@ std::uint64_t& AssemblyTable::get_byte_gauge(const Entry& entry) {
 
 OptionalTime AssemblyTable::get_scratch_job_time() const {
   const bool has_work =
-      !is_directory_ready_ || !obsolete_paths_.empty() || counters_.assembly_bytes > settings_.max_assembly_bytes;
+      !is_directory_ready_ || !obsolete_paths_.empty() || counters_.assembly_bytes > settings_.max_assembly_bytes || needs_decoded_spill();
   return has_work ? earliest_scratch_job_time_ : std::nullopt;
 }
 
@@ -119,9 +127,8 @@ std::vector<AssemblyTable::Entry*> AssemblyTable::list_incomplete_entries() {
   return incomplete;
 }
 
-std::vector<AssemblyTable::Spill> AssemblyTable::select_spills() {
-  std::vector<Spill> spills;
-  if (counters_.assembly_bytes <= settings_.max_assembly_bytes) return spills;
+void AssemblyTable::select_incomplete_spills(std::vector<Spill>& spills) {
+  if (counters_.assembly_bytes <= settings_.max_assembly_bytes) return;
   // The oldest streams are the slowest, so they are the least likely to be read back soon.
   std::uint64_t remaining_bytes = counters_.assembly_bytes;
   for (Entry* entry : list_incomplete_entries()) {
@@ -132,19 +139,47 @@ std::vector<AssemblyTable::Spill> AssemblyTable::select_spills() {
     entry->has_scratch_file = true;
     spills.push_back({entry->assembly, get_scratch_path(*entry), std::move(selection)});
   }
-  return spills;
+}
+
+bool AssemblyTable::needs_decoded_spill() const {
+  return settings_.max_store_queue_bytes > 0 && get_waiting_memory_bytes() > settings_.max_store_backlog_bytes / 2;
+}
+
+void AssemblyTable::select_decoded_spills(std::vector<Spill>& spills) {
+  if (!needs_decoded_spill()) return;
+  std::vector<Entry*> candidates;
+  for (auto& [stream_id, entry] : entries_) {
+    if (entry.is_counted_as_backlog && !entry.is_queued_on_disk && entry.assembly.use_count() == 1)
+      candidates.push_back(&entry);
+  }
+  // Large segments first, which free the most for each scratch file. Of those, the oldest belong to a slow store.
+  std::ranges::sort(candidates, {}, [](const Entry* entry) {
+    return std::pair(std::countl_zero(entry->counted_bytes), entry->serial_number);
+  });
+  const std::uint64_t target_bytes =
+      std::min(kMaxDecodedSpillBytes, get_waiting_memory_bytes() - settings_.max_store_backlog_bytes / 8 * 3);
+  std::uint64_t byte_count = 0;
+  for (Entry* entry : candidates) {
+    if (byte_count >= target_bytes) break;
+    if (counters_.store_queue_bytes + byte_count + entry->counted_bytes > queue_capacity_) continue;
+    byte_count += entry->counted_bytes;
+    entry->has_scratch_file = true;
+    spills.push_back({entry->assembly, get_scratch_path(*entry), entry->assembly->select_spill(), /*is_decoded=*/true});
+  }
 }
 
 void AssemblyTable::start_scratch_job() {
   earliest_scratch_job_time_.reset();
   auto job = std::make_shared<ScratchJob>(
-      ScratchJob{!is_directory_ready_, std::exchange(obsolete_paths_, {}), select_spills()});
+      ScratchJob{!is_directory_ready_, std::exchange(obsolete_paths_, {})});
+  select_incomplete_spills(job->spills);
+  select_decoded_spills(job->spills);
   executor_.submit_work(
       [this, job] { return run_scratch_job(*job); },
       [this, job](const Result<>& result, TimePoint now) { finish_scratch_job(std::move(*job), result, now); });
 }
 
-Result<> AssemblyTable::run_scratch_job(const ScratchJob& job) const {
+Result<> AssemblyTable::run_scratch_job(ScratchJob& job) const {
   if (job.resets_directory) {
     RETURN_IF_ERROR(remove_tree(scratch_, settings_.scratch_directory));
     RETURN_IF_ERROR(create_directories(scratch_, get_parent_path(settings_.scratch_directory)));
@@ -158,24 +193,36 @@ Result<> AssemblyTable::run_scratch_job(const ScratchJob& job) const {
   }
   // No sync: a restart discards the files, and the hash check covers what is read back.
   for (const Spill& spill : job.spills) {
+    if (spill.is_decoded) spill.assembly->solve_generations();
     ASSIGN_OR_RETURN(const std::unique_ptr<File> file, scratch_.open_file(spill.path, OpenMode::Create));
     RETURN_IF_ERROR(file->write_vectored(spill.selection.scratch_offset, spill.selection.symbols));
   }
+  ASSIGN_OR_RETURN(job.available_bytes, scratch_.get_available_bytes(settings_.scratch_directory));
   return removal_result;
 }
 
 void AssemblyTable::finish_scratch_job(ScratchJob job, const Result<>& result, TimePoint now) {
-  earliest_scratch_job_time_ = result && !job.spills.empty() ? now : now + kScratchRetryDelay;
+  // Space that a removal has freed may be needed at once.
+  const bool has_progress = !job.spills.empty() || (!job.removed_paths.empty() && needs_decoded_spill());
+  earliest_scratch_job_time_ = result && has_progress ? now : now + kScratchRetryDelay;
+  has_scratch_error_ = !result;
   if (!result) {
     ++counters_.scratch_errors;
     return;
   }
   is_directory_ready_ = true;
   for (const Spill& spill : job.spills) {
-    spill.assembly->finish_spill(spill.selection);
     counters_.spilled_bytes += spill.selection.symbols.size() * settings_.symbol_format.get_symbol_bytes();
-    if (Entry* entry = find_entry(spill.assembly->get_stream_id())) update_entry(*entry);
+    Entry* entry = find_entry(spill.assembly->get_stream_id());
+    // An owner besides the entry and the spill is a store job that has started meanwhile, and reads the symbols.
+    if (entry == nullptr || entry->assembly != spill.assembly || spill.assembly.use_count() > 2) continue;
+    spill.assembly->finish_spill(spill.selection);
+    update_entry(*entry);
+    entry->is_queued_on_disk = spill.is_decoded;
+    if (spill.is_decoded) counters_.store_queue_bytes += entry->counted_bytes;
   }
+  // The other half of the free space is for incomplete segments, and for whatever shares the volume.
+  queue_capacity_ = std::min(*settings_.max_store_queue_bytes, (counters_.store_queue_bytes + *job.available_bytes) / 2);
 }
 
 void AssemblyTable::drop_excess_entries() {

@@ -22,10 +22,12 @@ class AssemblyTable {
     std::uint64_t serial_number = 0;  ///< Increases in the order of creation.
     TimePoint activity_time;
     bool is_queried = false;
+    bool is_urgent = false;
     // The rest is maintained by the table.
     std::optional<Digest> file_digest;
     std::uint64_t counted_bytes = 0;
     bool is_counted_as_backlog = false;
+    bool is_queued_on_disk = false;  ///< It is decoded, and all of it is in its scratch file.
     bool has_scratch_file = false;
     TimePoint idle_report_time;
   };
@@ -44,6 +46,13 @@ class AssemblyTable {
   [[nodiscard]] std::vector<std::shared_ptr<StreamAssembly>> list_decoded_streams() const;
   [[nodiscard]] std::string get_scratch_path(const Entry& entry) const;
 
+  /// Returns how many bytes of decoded segments fit the scratch disk, including those that are there.
+  [[nodiscard]] std::uint64_t get_queue_capacity() const { return has_scratch_error_ ? std::min(queue_capacity_, counters_.store_queue_bytes) : queue_capacity_; }
+  /// Returns the memory of the decoded segments that are in no store job.
+  [[nodiscard]] std::uint64_t get_waiting_memory_bytes() const;
+  /// `byte_count` is that of the segments in store jobs.
+  void set_running_bytes(std::uint64_t byte_count) { running_bytes_ = byte_count; }
+
   /// Returns the files of streams that have become idle. They may have been released or cancelled at another node.
   [[nodiscard]] std::set<DeliveryKey> poll(TimePoint now);
   [[nodiscard]] OptionalTime get_wake_time() const;
@@ -53,21 +62,25 @@ class AssemblyTable {
     std::shared_ptr<StreamAssembly> assembly;
     std::string path;
     SpillSelection selection;
+    bool is_decoded = false;
   };
   /// One runs at a time, so a removal never overtakes a write to the same file.
   struct ScratchJob {
     bool resets_directory = false;
     std::vector<std::string> removed_paths;
     std::vector<Spill> spills;
+    std::optional<std::uint64_t> available_bytes;  ///< Of the volume, after the job.
   };
 
   std::uint64_t& get_byte_gauge(const Entry& entry);
   [[nodiscard]] OptionalTime get_scratch_job_time() const;
   /// Returns the streams that are not decoded, oldest first.
   std::vector<Entry*> list_incomplete_entries();
-  std::vector<Spill> select_spills();
+  void select_incomplete_spills(std::vector<Spill>& spills);
+  [[nodiscard]] bool needs_decoded_spill() const;
+  void select_decoded_spills(std::vector<Spill>& spills);
   void start_scratch_job();
-  [[nodiscard]] Result<> run_scratch_job(const ScratchJob& job) const;
+  [[nodiscard]] Result<> run_scratch_job(ScratchJob& job) const;
   void finish_scratch_job(ScratchJob job, const Result<>& result, TimePoint now);
   void drop_excess_entries();
   std::set<DeliveryKey> expire_entries(TimePoint now);
@@ -82,6 +95,9 @@ class AssemblyTable {
   std::uint64_t next_serial_number_ = 0;
   TimePoint expiry_check_time_;
   bool is_directory_ready_ = false;
+  bool has_scratch_error_ = false;  ///< In the last job.
+  std::uint64_t queue_capacity_ = 0;
+  std::uint64_t running_bytes_ = 0;
   std::vector<std::string> obsolete_paths_;
   OptionalTime earliest_scratch_job_time_;  ///< nullopt while a job runs.
 };

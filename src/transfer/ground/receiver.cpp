@@ -1,5 +1,6 @@
 #include "transfer/ground/receiver.hpp"
 
+#include "base/core/arithmetic.hpp"
 #include "base/core/backoff.hpp"
 #include "base/wire/protobuf_bytes.hpp"
 #include "transfer/ground/assembly_table.hpp"
@@ -8,6 +9,19 @@
 
 namespace crossflow {
 namespace {
+
+constexpr std::uint64_t kDefaultStoreQueueBytes = 16ULL << 30;
+/// A tenant's queue for a store is full at this multiple of the free space. One queue can thus take most of the space,
+/// and still a new one finds some (the dynamic threshold of Choudhury and Hahne).
+constexpr std::uint64_t kQueueBytesPerFreeByte = 8;
+/// Exceeds the interval at which a source asks about a stream.
+constexpr Duration kOverflowDeferral = 5s;
+
+ReceiverSettings resolve_defaults(ReceiverSettings settings, const DeliveryStore& store) {
+  settings.max_store_queue_bytes =
+      settings.max_store_queue_bytes.value_or(store.get_content_store_count() > 1 ? kDefaultStoreQueueBytes : 0);
+  return settings;
+}
 
 /// Caches the most recently finished streams, so that late data and repeated queries cost one lookup.
 class FinishedStreams {
@@ -19,7 +33,7 @@ class FinishedStreams {
     Backoff deferral{2s, 15min, /*factor=*/4};
     std::size_t store_index = 0;                       ///< Of a deferred stream.
     std::weak_ptr<const StreamAssembly> space_waiter;  ///< A deferral lasts at least as long as this segment.
-    bool is_store_failed = false;
+    bool defers_file = false;
     bool has_outcome = false;
   };
 
@@ -41,9 +55,9 @@ class FinishedStreams {
                            .store_index = store_index,
                            .space_waiter = std::move(space_waiter)});
   }
-  /// Defers the file of a dropped stream until end_deferrals().
-  void defer_stream_indefinitely(std::uint64_t stream_id, std::size_t store_index) {
-    add_record(stream_id, {.state = status_format::DECODED, .store_index = store_index, .is_store_failed = true});
+  /// Defers the file of a dropped stream until `expiry_time` or end_deferrals().
+  void defer_file(std::uint64_t stream_id, std::size_t store_index, TimePoint expiry_time) {
+    add_record(stream_id, {.state = status_format::DECODED, .expiry_time = expiry_time, .store_index = store_index, .defers_file = true});
   }
   void end_deferrals(std::size_t store_index, TimePoint now) {
     for (auto& [stream_id, record] : records_) {
@@ -93,10 +107,10 @@ class Receiver::Implementation final : public StoreListener {
  public:
   Implementation(const ReceiverSettings& settings, DeliveryStore& store, FileSystem& scratch, Credentials& credentials,
                  Executor& executor, ReceiverObserver* observer, std::uint64_t seed, TimePoint now)
-      : settings_(settings),
+      : settings_(resolve_defaults(settings, store)),
         store_(store),
         observer_(observer),
-        assemblies_(settings, scratch, executor, observer, counters_, now),
+        assemblies_(settings_, scratch, executor, observer, counters_, now),
         scheduler_(ReleaseProtocol(store, scratch, credentials, *settings.content_handler), store, executor, *this,
                    counters_, seed, now),
         outbox_(credentials, counters_) {}
@@ -129,7 +143,9 @@ class Receiver::Implementation final : public StoreListener {
 
   void on_store_failed(std::size_t store_index) override {
     for (const std::shared_ptr<StreamAssembly>& assembly : assemblies_.list_decoded_streams()) {
-      if (store_.get_store_index(assembly->get_header()->key.file) == store_index) drop_segment(*assembly);
+      const StreamHeader& header = *assembly->get_header();
+      if (store_.get_store_index(header.key.file) == store_index && !may_wait_for_failed_store(header))
+        drop_segment(*assembly, TimePoint::max());
     }
   }
 
@@ -160,9 +176,53 @@ class Receiver::Implementation final : public StoreListener {
     if (!change(*entry->assembly)) return reject_stream(stream_id);
     assemblies_.update_entry(*entry);
     if (!entry->assembly->is_decoded()) return;
-    if (aborted_uploads_.contains(entry->assembly->get_header()->key)) return finish_stream(stream_id, {});
-    if (scheduler_.is_store_failed(entry->assembly->get_header()->key.file)) return drop_segment(*entry->assembly);
-    scheduler_.add_segment(entry->assembly, assemblies_.get_scratch_path(*entry), entry->counted_bytes, now);
+    const StreamHeader& header = *entry->assembly->get_header();
+    if (aborted_uploads_.contains(header.key)) return finish_stream(stream_id, {});
+    if (scheduler_.is_store_failed(header.key.file) && !may_wait_for_failed_store(header))
+      return drop_segment(*entry->assembly, TimePoint::max());
+    if (is_overflowing(header, now)) return drop_segment(*entry->assembly, now + kOverflowDeferral);
+    scheduler_.add_segment(entry->assembly, assemblies_.get_scratch_path(*entry), entry->counted_bytes,
+                           get_weight(header.key.file.tenant), entry->is_urgent, now);
+  }
+
+  [[nodiscard]] double get_weight(const std::string& tenant) const {
+    const auto position = policy_->find(tenant);
+    return position == policy_->end() ? TenantTerms().weight : position->second.fleet_terms.weight;
+  }
+
+  /// A large file's segments outlast an outage, so that they are sent once. A small file is deferred, which closes it,
+  /// because its source could not keep every one open.
+  [[nodiscard]] bool may_wait_for_failed_store(const StreamHeader& header) const {
+    return settings_.max_store_queue_bytes > 0 && header.segmentation.file_size > kMaxSmallFileBytes;
+  }
+
+  /// Otherwise only withheld credit limits the backlog.
+  [[nodiscard]] bool has_store_queues() const {
+    return store_.get_content_store_count() > 1 || settings_.max_store_queue_bytes > 0;
+  }
+
+  /// True if the tenant should send no more files of this size class to the file's store.
+  [[nodiscard]] bool is_queue_full(const FileKey& file, std::uint64_t file_size, TimePoint now) const {
+    if (!has_store_queues()) return false;
+    const std::uint64_t byte_count = scheduler_.get_delayed_bytes(file, file_size, now);
+    // An outage can last for hours, during which other files make better use of the downlinks.
+    if (scheduler_.is_store_failed(file) && byte_count > settings_.max_store_backlog_bytes) return true;
+    // The rest of the space takes what the sources send until they have learned of this.
+    const std::uint64_t capacity = assemblies_.get_queue_capacity() / 8 * 7 + settings_.max_store_backlog_bytes / 4;
+    return byte_count > kQueueBytesPerFreeByte * subtract_saturating(capacity, counters_.store_backlog_bytes);
+  }
+
+  /// True if a full queue would take the memory that the other stores need. Sources of version 0.3.0 cause this, since
+  /// they ignore is_queue_full.
+  [[nodiscard]] bool is_overflowing(const StreamHeader& header, TimePoint now) const {
+    return counters_.store_backlog_bytes > assemblies_.get_queue_capacity() + scheduler_.get_running_bytes() +
+                                               settings_.max_store_backlog_bytes / 8 * 7 &&
+           !scheduler_.get_slow_stores().is_node_suspected() && !scheduler_.get_monitor().is_total_outage() &&
+           store_.get_content_store_count() > 1 && is_queue_full(header.key.file, header.segmentation.file_size, now);
+  }
+
+  [[nodiscard]] bool has_large_backlog() const {
+    return counters_.store_backlog_bytes > settings_.max_store_backlog_bytes + scheduler_.get_exempt_backlog_bytes();
   }
 
   /// A receipt from a store that has since been restored or replaced would make its source delete the only copy.
@@ -176,11 +236,10 @@ class Receiver::Implementation final : public StoreListener {
     }
   }
 
-  /// Frees a decoded segment whose store has failed, so that it does not occupy the backlog that all stores share.
-  void drop_segment(const StreamAssembly& assembly) {
+  /// Frees a decoded segment that its store cannot take, and defers its file until `expiry_time` at the latest.
+  void drop_segment(const StreamAssembly& assembly, TimePoint expiry_time) {
     ++counters_.deferred_segments;
-    finished_.defer_stream_indefinitely(assembly.get_stream_id(),
-                                        store_.get_store_index(assembly.get_header()->key.file));
+    finished_.defer_file(assembly.get_stream_id(), store_.get_store_index(assembly.get_header()->key.file), expiry_time);
     assemblies_.remove_entry(assembly.get_stream_id());
   }
 
@@ -192,7 +251,8 @@ class Receiver::Implementation final : public StoreListener {
       FileKey key{query.file().tenant(), query.file().file_id()};
       RETURN_IF_ERROR(validate_file_key(key));
       ASSIGN_OR_RETURN(const Digest manifest_hash, to_digest(as_byte_view(query.file().manifest_hash())));
-      if (scheduler_.is_store_failed(key)) {
+      if (scheduler_.is_store_failed(key) ||
+          (query.file().has_waiting_file_size() && is_queue_full(key, query.file().waiting_file_size(), now))) {
         outbox_.add_deferral(source, query.query_id(), store_.get_store_index(key));
         // A cancellation or an abort can free a full store.
         if (!query.file().is_cancellation() && !query.file().is_aborted()) return {};
@@ -223,14 +283,17 @@ class Receiver::Implementation final : public StoreListener {
     report.set_query_id(query_id);
     if (const FinishedStreams::Record* record = finished_.find_record(query.stream_id(), now)) {
       if (record->receipt_entry) return outbox_.add_receipt_entry(source, *record->receipt_entry);
-      if (record->is_store_failed) return outbox_.add_deferral(source, query_id, record->store_index);
+      if (record->defers_file) return outbox_.add_deferral(source, query_id, record->store_index);
       report.set_state(record->state);
       report.set_has_outcome(record->has_outcome);
     } else if (AssemblyTable::Entry* entry = assemblies_.find_entry(query.stream_id())) {
       entry->activity_time = now;
       entry->is_queried = true;
+      entry->is_urgent = query.is_urgent();
       if (entry->assembly->is_decoded()) {
+        const StreamHeader& header = *entry->assembly->get_header();
         report.set_state(status_format::DECODED);
+        report.set_is_queue_full(is_queue_full(header.key.file, header.segmentation.file_size, now));
       } else {
         entry->assembly->write_ranks(query.needs_original_masks(), report);
       }
@@ -270,6 +333,7 @@ class Receiver::Implementation final : public StoreListener {
   ReceiverSettings settings_;
   const DeliveryStore& store_;
   ReceiverObserver* observer_;
+  std::shared_ptr<const FleetPolicy> policy_ = std::make_shared<FleetPolicy>();
   ReceiverCounters counters_;
   AssemblyTable assemblies_;
   FinishedStreams finished_;
@@ -288,6 +352,8 @@ Receiver::Receiver(const ReceiverSettings& settings, DeliveryStore& store, FileS
 Receiver::~Receiver() = default;
 
 void Receiver::set_wall_clock(WallClock wall_clock) { implementation_->settings_.wall_clock = wall_clock; }
+
+void Receiver::set_policy(std::shared_ptr<const FleetPolicy> policy) { implementation_->policy_ = std::move(policy); }
 
 void Receiver::set_isolated(bool is_isolated) { implementation_->scheduler_.set_isolated(is_isolated); }
 
@@ -314,10 +380,14 @@ void Receiver::handle_queries(const ReturnRoute& route, std::vector<Bytes> paylo
 
 void Receiver::poll(TimePoint now) {
   implementation_->outbox_.advance_time(now);
-  for (const DeliveryKey& key : implementation_->assemblies_.poll(now)) {
-    implementation_->scheduler_.add_query({.key = key});
-  }
-  implementation_->scheduler_.poll(now, implementation_->settings_.wall_clock.to_wall_time(now), is_backlogged());
+  // The scheduler goes first, so that no segment is spilled whose job can start.
+  StoreScheduler& scheduler = implementation_->scheduler_;
+  const WallTime wall_time = implementation_->settings_.wall_clock.to_wall_time(now);
+  scheduler.poll(now, wall_time, implementation_->has_large_backlog());
+  implementation_->assemblies_.set_running_bytes(scheduler.get_running_bytes());
+  const std::set<DeliveryKey> idle_files = implementation_->assemblies_.poll(now);
+  for (const DeliveryKey& key : idle_files) scheduler.add_query({.key = key});
+  if (!idle_files.empty()) scheduler.poll(now, wall_time, implementation_->has_large_backlog());
 }
 
 std::optional<GroundReply> Receiver::poll_reply() {
@@ -332,8 +402,14 @@ OptionalTime Receiver::get_wake_time() const {
 }
 
 bool Receiver::is_backlogged() const {
-  return implementation_->counters_.store_backlog_bytes >
-         implementation_->settings_.max_store_backlog_bytes + implementation_->scheduler_.get_exempt_backlog_bytes();
+  const Implementation& receiver = *implementation_;
+  if (!receiver.has_large_backlog()) return false;
+  return !receiver.has_store_queues() || receiver.scheduler_.get_monitor().is_total_outage() ||
+         receiver.assemblies_.get_waiting_memory_bytes() > receiver.settings_.max_store_backlog_bytes;
+}
+
+void Receiver::add_faults(std::vector<ComponentFault>& faults) const {
+  implementation_->scheduler_.get_slow_stores().add_faults(implementation_->settings_.store_names, faults);
 }
 
 StoreMonitor& Receiver::get_store_monitor() { return implementation_->scheduler_.get_monitor(); }

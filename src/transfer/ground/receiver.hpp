@@ -6,7 +6,9 @@
 #include <string_view>
 #include <vector>
 
+#include "base/core/component_fault.hpp"
 #include "base/core/executor.hpp"
+#include "base/core/policy.hpp"
 #include "base/wire/ground_message.hpp"
 #include "base/wire/symbol_batch.hpp"
 #include "ground/store/content_handler.hpp"
@@ -27,8 +29,13 @@ struct ReceiverSettings {
   std::string scratch_directory = "scratch";
   /// Incomplete segments beyond this size spill to the scratch directory.
   std::uint64_t max_assembly_bytes = 512 << 20;
-  /// is_backlogged() is true while more bytes than this wait for the delivery store.
+  /// is_backlogged() is true while more bytes than this wait in memory for the delivery stores.
   std::uint64_t max_store_backlog_bytes = 256 << 20;
+  /// Decoded segments beyond half of that wait in the scratch directory, up to this size and half of the volume's free
+  /// space. nullopt selects 16 GiB with several stores. With one it selects 0, since there is no other store to protect,
+  /// and withheld credit lets the bargaining divide the store (journal/slow-stores.md).
+  std::optional<std::uint64_t> max_store_queue_bytes;
+  std::vector<std::string> store_names;  ///< For add_faults().
   WallClock wall_clock;
   const ContentHandler* content_handler = &get_default_content_handler();
 };
@@ -73,6 +80,8 @@ class Receiver {
   ~Receiver();
 
   void set_wall_clock(WallClock wall_clock);
+  /// Tenants share a slow store by their weights. The default is 1.
+  void set_policy(std::shared_ptr<const FleetPolicy> policy);
   /// A node that hears no neighbor may have been revoked, so it keeps its decoded segments and signs no release.
   void set_isolated(bool is_isolated);
 
@@ -85,8 +94,11 @@ class Receiver {
   std::optional<GroundReply> poll_reply();
   [[nodiscard]] OptionalTime get_wake_time() const;
 
-  /// True while a store is too slow or all are down. The node then withholds credit from the stations.
+  /// True while the node cannot keep up: its scratch disk is too slow, all its stores are down, or all are slow and
+  /// their queue is full. The node then withholds credit from the stations. One slow store of several is no cause.
   [[nodiscard]] bool is_backlogged() const;
+  /// Adds a fault for each slow store.
+  void add_faults(std::vector<ComponentFault>& faults) const;
   [[nodiscard]] const ReceiverCounters& get_counters() const;
   [[nodiscard]] StoreMonitor& get_store_monitor();
   [[nodiscard]] const WriteTimer& get_write_timer() const;

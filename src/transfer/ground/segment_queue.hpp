@@ -1,8 +1,9 @@
-// Decoded segments that wait for the jobs of a delivery store, which tenants share equally.
+// Decoded segments of one size class that wait for the jobs of one store, which tenants share by their weights.
 #pragma once
 
 #include <map>
 #include <memory>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -18,6 +19,11 @@ struct SegmentTask {
   std::string tenant;
   std::string scratch_path;
   std::uint64_t backlog_bytes = 0;  ///< What the segment adds to ReceiverCounters::store_backlog_bytes.
+  std::uint64_t file_size = 0;
+  bool is_whole_file = false;
+  double weight = 1;  ///< Of its tenant.
+  TimePoint decode_time;
+  TimePoint deadline;         ///< Orders the tasks of one tenant.
   bool is_throttled = false;  ///< Its latest write has failed with Unavailable, and the store has passed its probe.
   Backoff retry_backoff{100ms, 3s};
   OptionalTime first_failure_time;
@@ -26,50 +32,72 @@ struct SegmentTask {
   StoreProbe probe;                 ///< Follows the latest failure.
 };
 
-/// A job holds the tasks of one tenant, so no file waits for the syncs of another tenant's batch.
+/// Start-time fair queueing by bytes. A job mixes tenants, so its cost does not depend on their number.
 class SegmentQueue {
  public:
   struct Limits {
     std::size_t job_count = 0;
-    std::size_t batch_size = 0;
-    std::uint64_t batch_bytes = 64 << 20;  ///< A batch ends once its backlog bytes have reached this.
-    /// Further, short jobs for tenants that have none, which would otherwise wait until a whole batch has finished.
+    std::size_t batch_size = 1;
+    std::uint64_t batch_bytes = 1;  ///< A batch ends once its backlog bytes have reached this.
+    /// Further, short jobs for tenants that are in none, which would otherwise wait until a whole batch has finished.
     std::size_t reserved_job_count = 0;
     std::size_t reserved_batch_size = 0;
   };
 
   struct Job {
-    std::string tenant;
     std::vector<SegmentTask> tasks;
+    // For finish_job().
+    std::set<std::string> tenants;
+    std::uint64_t byte_count = 0;
+    OptionalTime oldest_decode_time;
     bool is_reserved = false;
   };
 
   explicit SegmentQueue(const Limits& limits) : limits_(limits) {}
 
-  void add_task(SegmentTask task, TimePoint start_time);
+  /// The task starts no earlier than `retry_time`.
+  void add_task(SegmentTask task, OptionalTime retry_time = std::nullopt);
   /// Returns the earliest time at which a job can start.
   [[nodiscard]] OptionalTime get_start_time() const;
-  /// Removes and returns the tasks of the next job. Requires that `now` has reached get_start_time().
+  /// Removes and returns the tasks of the next job, which may be none. Requires that `now` has reached get_start_time().
   Job start_job(TimePoint now);
   void finish_job(const Job& job);
+  /// While the store fails, jobs start at a fixed interval, so an outage costs nothing for each waiting task.
+  void set_failing(bool is_failing);
 
+  [[nodiscard]] bool has_running_job() const { return regular_job_count_ + reserved_job_count_ > 0; }
   /// True if no task waits and no job runs.
-  [[nodiscard]] bool is_idle() const { return tenants_.empty(); }
+  [[nodiscard]] bool is_idle() const { return tenants_.empty() && !has_running_job(); }
+  [[nodiscard]] std::uint64_t get_waiting_bytes(const std::string& tenant) const;
+  /// Covers the waiting and running tasks that have backlog bytes.
+  [[nodiscard]] OptionalTime get_oldest_decode_time() const;
 
  private:
   struct TenantQueue {
-    std::multimap<TimePoint, SegmentTask> tasks;  ///< By earliest start.
+    std::multimap<TimePoint, SegmentTask> ready_tasks;  ///< By deadline.
+    std::size_t retry_count = 0;                        ///< Its part of retries_.
+    std::uint64_t waiting_bytes = 0;
     std::size_t job_count = 0;
-    std::uint64_t round_robin_index = 0;
+    double virtual_time = 0;  ///< At which its next task starts.
   };
+  /// Maps a virtual time to the name of a tenant with a ready task.
+  using Schedule = std::multimap<double, std::string>;
 
-  [[nodiscard]] OptionalTime get_start_time(const TenantQueue& queue) const;
+  void add_ready_task(SegmentTask task);
+  /// Returns the tenant whose task is next in a regular or reserved job.
+  [[nodiscard]] Schedule::const_iterator find_next_tenant(bool is_reserved) const;
+  SegmentTask take_task(Schedule::const_iterator position);
 
   Limits limits_;
   std::map<std::string, TenantQueue> tenants_;  ///< Those with a task or a job.
+  Schedule schedule_;
+  double virtual_time_ = 0;
+  std::multimap<TimePoint, SegmentTask> retries_;  ///< By retry time.
+  std::multiset<TimePoint> decode_times_;          ///< One for each waiting task and each job.
   std::size_t regular_job_count_ = 0;
   std::size_t reserved_job_count_ = 0;
-  std::uint64_t next_round_robin_index_ = 0;
+  bool is_failing_ = false;
+  TimePoint last_start_time_ = TimePoint::min();
 };
 
 }  // namespace crossflow

@@ -1,4 +1,5 @@
-// How many jobs a ground node runs for one store. journal/store-speed.md and small-files.md derive the values.
+// How many jobs a ground node runs for one store. journal/store-speed.md, small-files.md and slow-stores.md derive the
+// values.
 #pragma once
 
 #include "transfer/ground/segment_queue.hpp"
@@ -6,9 +7,8 @@
 namespace crossflow {
 
 struct StoreJobLimits {
-  std::uint64_t max_small_file_bytes = 0;
-  SegmentQueue::Limits small_files;
-  SegmentQueue::Limits large_segments;
+  SegmentQueue::Limits whole_files;
+  std::size_t segment_job_count = 0;  ///< For each of the other two classes.
   std::size_t query_job_count = 0;
   std::size_t query_batch_size = 0;
   std::size_t commit_job_count = 0;
@@ -18,18 +18,16 @@ struct StoreJobLimits {
 
 /// The syncs within one job are sequential, so the number of jobs limits the release rate.
 inline constexpr StoreJobLimits kDirectoryJobLimits{
-    .max_small_file_bytes = 256 << 10,
-    .small_files = {.job_count = 12, .batch_size = 64, .reserved_job_count = 2, .reserved_batch_size = 8},
-    .large_segments = {.job_count = 6, .batch_size = 1},
+    .whole_files = {.job_count = 12, .batch_size = 64, .batch_bytes = 8 << 20, .reserved_job_count = 2, .reserved_batch_size = 8},
+    .segment_job_count = 16,
     .query_job_count = 2,
     .query_batch_size = 32,
     .commit_job_count = 1};
 
 /// For 10 Gbit/s or 2,700 small files a second, at 30 ms a request and 90 MB/s a connection.
 inline constexpr StoreJobLimits kRemoteJobLimits{
-    .max_small_file_bytes = 8 << 20,
-    .small_files = {.job_count = 8, .batch_size = 256, .reserved_job_count = 2, .reserved_batch_size = 8},
-    .large_segments = {.job_count = 64, .batch_size = 1},
+    .whole_files = {.job_count = 16, .batch_size = 128, .batch_bytes = 32 << 20, .reserved_job_count = 2, .reserved_batch_size = 8},
+    .segment_job_count = 64,
     .query_job_count = 16,
     .query_batch_size = 4,
     .commit_job_count = 4,

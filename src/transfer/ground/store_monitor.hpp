@@ -67,6 +67,8 @@ class StoreMonitor {
 
   [[nodiscard]] StoreHealth get_health(std::size_t store_index) const { return states_[store_index].health; }
   [[nodiscard]] bool is_failed(std::size_t store_index) const { return get_health(store_index) == StoreHealth::Failed; }
+  /// True if no store has passed its last probe.
+  [[nodiscard]] bool is_total_outage() const;
   /// Returns the fault of a store whose calls hang.
   [[nodiscard]] std::optional<Error> find_hang(std::size_t store_index, TimePoint now) const;
   /// As find_hang(), and also for a store that has refused its writes for kSilenceTimeout.

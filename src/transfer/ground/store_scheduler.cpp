@@ -22,6 +22,17 @@ constexpr Duration kSpaceWaitDuration = 24h;
 constexpr double kMeanCollectionIntervalSeconds = 300;
 /// After an error, a collection this much later finds out whether the store works again, even if there is no traffic.
 constexpr Duration kRecoveryCheckDelay = 10s;
+/// The memory of the running jobs of all stores. Beyond it, each queue has one job at a time.
+constexpr std::uint64_t kMaxRunningBytes = 1 << 30;
+/// A store whose oldest segment has waited less keeps up.
+constexpr Duration kMinQueueDelay = 1s;
+constexpr Duration kSlowStoreCheckInterval = 500ms;
+
+/// A tenant's shorter files go first, as at their source, but no segment is overtaken for more than a minute.
+TimePoint compute_deadline(std::uint64_t file_size, bool is_urgent, TimePoint now) {
+  constexpr Rate kFileRate = Rate::from_bytes_per_second(50'000'000);
+  return is_urgent ? now - 24h : now + std::min<Duration>(file_size / kFileRate, 1min);
+}
 
 Error make_closure_error() { return {ErrorCode::Unavailable, "a store was closed before the receipt was signed"}; }
 
@@ -42,7 +53,8 @@ StoreScheduler::StoreScheduler(ReleaseProtocol protocol, DeliveryStore& store, E
       listener_(listener),
       counters_(counters),
       random_(seed),
-      monitor_(store, executor, counters, std::bind_front(&StoreScheduler::handle_store_change, this)) {
+      monitor_(store, executor, counters, std::bind_front(&StoreScheduler::handle_store_change, this)),
+      slow_stores_(store.get_content_store_count()) {
   queues_.reserve(store.get_store_count());
   for (std::size_t index = 0; index < store.get_store_count(); ++index) {
     const StoreJobLimits& limits = store.is_remote(index) ? kRemoteJobLimits : kDirectoryJobLimits;
@@ -52,35 +64,74 @@ StoreScheduler::StoreScheduler(ReleaseProtocol protocol, DeliveryStore& store, E
 }
 
 void StoreScheduler::add_segment(const std::shared_ptr<const StreamAssembly>& assembly, std::string scratch_path,
-                                 std::uint64_t backlog_bytes, TimePoint now) {
-  const Segmentation& segmentation = assembly->get_header()->segmentation;
-  StoreQueues& queues = queues_[get_store_index(*assembly)];
-  const bool is_small = segmentation.file_size <= std::min(queues.max_small_file_bytes, segmentation.segment_bytes);
-  (is_small ? queues.small_files : queues.large_segments)
-      .add_task({assembly, assembly->get_header()->key.file.tenant, std::move(scratch_path), backlog_bytes}, now);
+                                 std::uint64_t backlog_bytes, double weight, bool is_urgent, TimePoint now) {
+  const StreamHeader& header = *assembly->get_header();
+  find_or_add_queue(header.key.file)
+      .add_task({.assembly = assembly,
+                 .tenant = header.key.file.tenant,
+                 .scratch_path = std::move(scratch_path),
+                 .backlog_bytes = backlog_bytes,
+                 .file_size = header.segmentation.file_size,
+                 .is_whole_file = header.segmentation.get_segment_count() <= 1,
+                 .weight = weight,
+                 .decode_time = now,
+                 .deadline = compute_deadline(header.segmentation.file_size, is_urgent, now)});
   task_backlog_bytes_ += backlog_bytes;
+  slow_store_check_time_ = slow_store_check_time_.value_or(now + kSlowStoreCheckInterval);
 }
+
+StoreQueue& StoreScheduler::find_or_add_queue(const FileKey& file) {
+  StoreQueues& queues = queues_[store_.get_store_index(file)];
+  return queues.segments.try_emplace(store_.find_content_store_index(file), queues.limits).first->second;
+}
+
+std::uint64_t StoreScheduler::get_delayed_bytes(const FileKey& file, std::uint64_t file_size, TimePoint now) const {
+  const auto& segments = queues_[store_.get_store_index(file)].segments;
+  const auto position = segments.find(store_.find_content_store_index(file));
+  if (position == segments.end() || position->second.get_delay(now) < kMinQueueDelay) return 0;
+  return position->second.get_waiting_bytes(file.tenant, file_size);
+}
+
+bool StoreScheduler::may_overlap_jobs() const { return running_bytes_ < kMaxRunningBytes; }
 
 void StoreScheduler::add_query(StoreQuery query) {
   QueryQueue& queue = queues_[store_.get_store_index(query.key.file)].queries;
   queue.add_query(std::move(query));
 }
 
-void StoreScheduler::poll(TimePoint now, WallTime wall_time, bool is_backlogged) {
+void StoreScheduler::poll(TimePoint now, WallTime wall_time, bool has_large_backlog) {
   for (std::size_t index = 0; index < queues_.size(); ++index) {
     StoreQueues& queues = queues_[index];
-    monitor_.poll_store(index, is_backlogged && queues.has_segments(), now);
+    monitor_.poll_store(index, has_large_backlog && queues.has_segments(), now);
     while (queues.queries.can_start_job()) start_query_job(index, queues.queries, now, wall_time);
     if (queues.collection_time.value_or(TimePoint::max()) <= now) start_collection_job(index, now, wall_time);
     if (is_isolated_ || monitor_.is_failed(index)) continue;
-    for (SegmentQueue* queue : {&queues.small_files, &queues.large_segments}) {
-      while (queue->get_start_time().value_or(TimePoint::max()) <= now)
-        start_segment_job(index, *queue, now, wall_time);
+    for (auto& [content_store_index, queue] : queues.segments) {
+      while (queue.get_start_time(may_overlap_jobs()).value_or(TimePoint::max()) <= now)
+        start_segment_job(index, queue, now, wall_time);
     }
     while (queues.commits.can_start_job()) start_query_job(index, queues.commits, now, wall_time);
   }
   monitor_.start_probes(now);
+  if (slow_store_check_time_.value_or(TimePoint::max()) <= now) update_slow_stores(now);
   check_conservation();
+}
+
+void StoreScheduler::update_slow_stores(TimePoint now) {
+  std::map<std::size_t, SlowStoreDetector::StoreDelay> delays;
+  for (std::size_t index = 0; index < queues_.size(); ++index) {
+    if (is_isolated_ || monitor_.get_health(index) != StoreHealth::Working) continue;
+    for (const auto& [content_store_index, queue] : queues_[index].segments) {
+      const std::optional<Duration> recent_delay = queue.find_recent_delay(now);
+      if (recent_delay && (content_store_index || store_.get_content_store_count() == 1)) {
+        SlowStoreDetector::StoreDelay& delay = delays[content_store_index.value_or(0)];
+        delay = {std::max(delay.current, queue.get_delay(now)), std::max(delay.recent, *recent_delay)};
+      }
+    }
+  }
+  slow_stores_.update_delays(delays);
+  counters_.slow_stores = slow_stores_.get_slow_store_count();
+  slow_store_check_time_ = task_backlog_bytes_ > 0 ? now + kSlowStoreCheckInterval : OptionalTime();
 }
 
 void StoreScheduler::check_conservation() const {
@@ -91,12 +142,12 @@ void StoreScheduler::check_conservation() const {
 }
 
 OptionalTime StoreScheduler::get_wake_time() const {
-  OptionalTime wake_time = monitor_.get_wake_time();
+  OptionalTime wake_time = get_earliest(monitor_.get_wake_time(), slow_store_check_time_);
   for (std::size_t index = 0; index < queues_.size(); ++index) {
     wake_time = get_earliest(wake_time, queues_[index].collection_time);
     if (is_isolated_ || monitor_.is_failed(index)) continue;
-    for (const SegmentQueue* queue : {&queues_[index].small_files, &queues_[index].large_segments})
-      wake_time = get_earliest(wake_time, queue->get_start_time());
+    for (const auto& [content_store_index, queue] : queues_[index].segments)
+      wake_time = get_earliest(wake_time, queue.get_start_time(may_overlap_jobs()));
   }
   return wake_time;
 }
@@ -108,20 +159,24 @@ void StoreScheduler::handle_store_change(std::size_t store_index, TimePoint now)
   listener_.on_store_failed(store_index);
 }
 
-void StoreScheduler::start_segment_job(std::size_t store_index, SegmentQueue& queue, TimePoint now,
+void StoreScheduler::start_segment_job(std::size_t store_index, StoreQueue& queue, TimePoint now,
                                        WallTime wall_time) {
-  auto job = std::make_shared<SegmentJob>(SegmentJob{queue.start_job(now)});
+  auto job = std::make_shared<SegmentJob>(SegmentJob{queue.start_job(may_overlap_jobs(), now)});
   for (SegmentTask& task : std::exchange(job->tasks, {})) {
-    if (auto assembly = task.assembly.lock()) {
+    auto assembly = task.assembly.lock();
+    if (!assembly) {
+      release_backlog_bytes(task);
+    } else if (StoreQueue& current_queue = find_or_add_queue(assembly->get_header()->key.file); &current_queue != &queue) {
+      current_queue.add_task(std::move(task), now + 1ms);
+    } else {
       job->streams.push_back({std::move(assembly), task.scratch_path});
       job->tasks.push_back(std::move(task));
-    } else {
-      release_backlog_bytes(task);
     }
   }
-  if (job->tasks.empty()) return queue.finish_job(*job);
-  job->start_time = now;
-  job->write_class = make_write_class(store_index, job->streams.front().assembly->get_layout().content.length);
+  if (job->tasks.empty()) return queue.finish_job(*job, {}, now);
+  running_bytes_ += job->byte_count;
+  const FileKey& first_file = job->streams.front().assembly->get_header()->key.file;
+  job->write_class = make_write_class(store_.find_content_store_index(first_file).value_or(store_.get_content_store_count()), job->byte_count);
   write_timer_.start_write(job->write_class, now);
   monitor_.submit_call(
       store_index, now,
@@ -161,8 +216,23 @@ void StoreScheduler::run_segment_job(SegmentJob& job, WallTime wall_time) const 
   }
 }
 
-void StoreScheduler::finish_segment_job(SegmentQueue& queue, SegmentJob job, TimePoint now) {
-  queue.finish_job(job);
+StoreQueue::JobOutcome StoreScheduler::get_outcome(const SegmentJob& job, TimePoint now) {
+  const bool has_failed_probe = !std::ranges::all_of(job.probe_results, [](const auto& entry) { return entry.second.has_value(); });
+  StoreQueue::JobOutcome outcome{.has_store_failed = has_failed_probe && std::ranges::all_of(job.results, is_store_failure)};
+  // A commit takes longer than a write, and the short last segment of a file takes less.
+  const SegmentResult& result = job.results.front();
+  const std::uint64_t byte_count = job.streams.front().assembly->get_layout().content.length;
+  const std::uint64_t segment_bytes = job.streams.front().assembly->get_header()->segmentation.segment_bytes;
+  if (result && !result->has_outcome && !result->needs_commit && 2 * byte_count > segment_bytes) {
+    const double scale = std::min(1.0, static_cast<double>(kDefaultSegmentBytes) / static_cast<double>(byte_count));
+    outcome.latency = from_seconds(scale * to_seconds(now - job.start_time));
+  }
+  return outcome;
+}
+
+void StoreScheduler::finish_segment_job(StoreQueue& queue, SegmentJob job, TimePoint now) {
+  queue.finish_job(job, get_outcome(job, now), now);
+  running_bytes_ -= job.byte_count;
   write_timer_.finish_write(job.write_class, job.start_time, now);
   for (const auto& [probe, result] : job.probe_results) monitor_.record_probe(probe, result, job.start_time, now);
   for (std::size_t index = 0; index < job.results.size(); ++index) {
@@ -230,7 +300,7 @@ std::uint64_t StoreScheduler::get_exempt_backlog_bytes() const {
   return exempt_backlog_bytes_ + std::min(throttled_bytes_, kMaxThrottledBytes);
 }
 
-void StoreScheduler::retain_segment(SegmentQueue& queue, SegmentTask task, const DecodedStream& stream,
+void StoreScheduler::retain_segment(StoreQueue& queue, SegmentTask task, const DecodedStream& stream,
                                     const Error& error, TimePoint now) {
   if (stream.assembly->get_spilled_bytes() > 0) return;  // The listener removes its scratch file.
   const StreamHeader& header = *stream.assembly->get_header();
@@ -248,7 +318,7 @@ void StoreScheduler::retain_segment(SegmentQueue& queue, SegmentTask task, const
   queue.add_task(std::move(task), now + kRetainedRetryDelay);
 }
 
-void StoreScheduler::finish_retained_segment(SegmentQueue& queue, SegmentTask task, const StreamAssembly& assembly,
+void StoreScheduler::finish_retained_segment(StoreQueue& queue, SegmentTask task, const StreamAssembly& assembly,
                                              const SegmentResult& result, TimePoint now) {
   if (is_store_failure(result) && now < task.retention_end_time) {
     queue.add_task(std::move(task), now + kRetainedRetryDelay);

@@ -6,8 +6,9 @@
 #include "base/core/random.hpp"
 #include "transfer/ground/query_queue.hpp"
 #include "transfer/ground/release_protocol.hpp"
-#include "transfer/ground/store_job_limits.hpp"
+#include "transfer/ground/slow_store_detector.hpp"
 #include "transfer/ground/store_monitor.hpp"
+#include "transfer/ground/store_queue.hpp"
 #include "transfer/ground/write_timer.hpp"
 
 namespace crossflow {
@@ -18,7 +19,7 @@ class StoreListener {
   /// The listener may free the segment after this call. A failure at Step::Store is specific to the file: it
   /// has recurred while the store accepted other writes.
   virtual void on_segment_finished(const StreamAssembly& assembly, const SegmentResult& result, TimePoint now) = 0;
-  /// The store fails or hangs while another one works. The listener must free its segments.
+  /// The store fails or hangs while another one works. The listener must free or spill its segments.
   virtual void on_store_failed(std::size_t store_index) = 0;
   /// The store accepts what it had refused, so the sources should send the segments of its files again.
   virtual void on_store_recovered(std::size_t store_index, TimePoint now) = 0;
@@ -31,9 +32,9 @@ class StoreScheduler {
   StoreScheduler(ReleaseProtocol protocol, DeliveryStore& store, Executor& executor, StoreListener& listener,
                  ReceiverCounters& counters, std::uint64_t seed, TimePoint now);
 
-  /// The scheduler drops a queued segment once no other owner holds `assembly`.
+  /// The scheduler drops a queued segment once no other owner holds `assembly`. A running job is such an owner.
   void add_segment(const std::shared_ptr<const StreamAssembly>& assembly, std::string scratch_path,
-                   std::uint64_t backlog_bytes, TimePoint now);
+                   std::uint64_t backlog_bytes, double weight, bool is_urgent, TimePoint now);
   void add_query(StoreQuery query);
   /// True from on_store_failed() until a probe succeeds. Only queries start for the store of `key` then.
   [[nodiscard]] bool is_store_failed(const FileKey& key) const {
@@ -43,42 +44,46 @@ class StoreScheduler {
   /// for the latency of a remote store.
   [[nodiscard]] std::uint64_t get_exempt_backlog_bytes() const;
 
+  [[nodiscard]] std::uint64_t get_running_bytes() const { return running_bytes_; }
+  /// Returns the bytes of the file's tenant and size class that wait for its store, or 0 if that store keeps up.
+  [[nodiscard]] std::uint64_t get_delayed_bytes(const FileKey& file, std::uint64_t file_size, TimePoint now) const;
+  [[nodiscard]] const SlowStoreDetector& get_slow_stores() const { return slow_stores_; }
+
   /// While this is set, no job starts that could sign a release.
   void set_isolated(bool is_isolated) { is_isolated_ = is_isolated; }
   /// Returns the segment whose retries wait for the space of `file`, if any. It expires when they end.
   [[nodiscard]] std::weak_ptr<const StreamAssembly> find_space_waiter(const FileKey& file) const;
 
   [[nodiscard]] StoreMonitor& get_monitor() { return monitor_; }
+  [[nodiscard]] const StoreMonitor& get_monitor() const { return monitor_; }
   [[nodiscard]] const WriteTimer& get_write_timer() const { return write_timer_; }
 
-  void poll(TimePoint now, WallTime wall_time, bool is_backlogged);
+  void poll(TimePoint now, WallTime wall_time, bool has_large_backlog);
   [[nodiscard]] OptionalTime get_wake_time() const;
 
  private:
   using RetentionKey = std::pair<std::size_t, std::string>;  ///< A store index and a tenant.
-  struct SegmentJob : SegmentQueue::Job {
+  struct SegmentJob : StoreQueue::Job {
     std::vector<DecodedStream> streams;  ///< One for each task.
     std::vector<SegmentResult> results;  ///< One for each task.
     std::map<StoreProbe, Result<>> probe_results;
-    TimePoint start_time;
     WriteClass write_class = 0;
   };
 
-  /// Each store has its own job limits, so one that hangs delays no job of another. Small files and large segments
-  /// have separate queues, so that neither waits for the other.
+  /// Each store has its own job limits, so one that hangs delays no job of another.
   struct StoreQueues {
-    explicit StoreQueues(const StoreJobLimits& limits)
-        : max_small_file_bytes(limits.max_small_file_bytes),
-          small_files(limits.small_files),
-          large_segments(limits.large_segments),
+    explicit StoreQueues(const StoreJobLimits& job_limits)
+        : limits(job_limits),
           queries(limits.query_job_count, limits.query_batch_size),
           commits(limits.commit_job_count, /*max_batch_size=*/1) {}
 
-    [[nodiscard]] bool has_segments() const { return !small_files.is_idle() || !large_segments.is_idle(); }
+    [[nodiscard]] bool has_segments() const {
+      return !std::ranges::all_of(segments, [](const auto& entry) { return entry.second.is_idle(); });
+    }
 
-    std::uint64_t max_small_file_bytes;
-    SegmentQueue small_files;
-    SegmentQueue large_segments;
+    const StoreJobLimits& limits;
+    /// By DeliveryStore::find_content_store_index().
+    std::map<std::optional<std::size_t>, StoreQueue> segments;
     QueryQueue queries;
     /// Queries that have found a complete file. Its commit can read it back, which must not delay the other
     /// queries. After each step of a read-back, its query returns to the end of this queue.
@@ -88,17 +93,22 @@ class StoreScheduler {
 
   void handle_store_change(std::size_t store_index, TimePoint now);
   void check_conservation() const;
-  void start_segment_job(std::size_t store_index, SegmentQueue& queue, TimePoint now, WallTime wall_time);
+  void update_slow_stores(TimePoint now);
+  /// Returns the queue for the segments of `file`, which can change once its content store is known.
+  StoreQueue& find_or_add_queue(const FileKey& file);
+  [[nodiscard]] bool may_overlap_jobs() const;
+  void start_segment_job(std::size_t store_index, StoreQueue& queue, TimePoint now, WallTime wall_time);
   /// Runs on a worker thread.
   void run_segment_job(SegmentJob& job, WallTime wall_time) const;
-  void finish_segment_job(SegmentQueue& queue, SegmentJob job, TimePoint now);
+  [[nodiscard]] static StoreQueue::JobOutcome get_outcome(const SegmentJob& job, TimePoint now);
+  void finish_segment_job(StoreQueue& queue, SegmentJob job, TimePoint now);
   /// Returns whether a working store refuses the file of `task`, whose write has just failed with `error`.
   bool record_write_failure(SegmentTask& task, const Error& error, bool has_passed_probe, TimePoint now);
   void set_throttled(SegmentTask& task, bool is_throttled);
   void release_backlog_bytes(SegmentTask& task);
-  void retain_segment(SegmentQueue& queue, SegmentTask task, const DecodedStream& stream, const Error& error,
+  void retain_segment(StoreQueue& queue, SegmentTask task, const DecodedStream& stream, const Error& error,
                       TimePoint now);
-  void finish_retained_segment(SegmentQueue& queue, SegmentTask task, const StreamAssembly& assembly,
+  void finish_retained_segment(StoreQueue& queue, SegmentTask task, const StreamAssembly& assembly,
                                const SegmentResult& result, TimePoint now);
   [[nodiscard]] RetentionKey get_retention_key(const StreamAssembly& assembly) const;
   [[nodiscard]] std::size_t get_store_index(const StreamAssembly& assembly) const;
@@ -117,6 +127,8 @@ class StoreScheduler {
   Random random_;
   StoreMonitor monitor_;
   WriteTimer write_timer_;
+  SlowStoreDetector slow_stores_;
+  OptionalTime slow_store_check_time_;  ///< nullopt while no segment waits.
   std::vector<StoreQueues> queues_;  ///< By store index.
   /// The latest segments that a working store has refused. They are retried outside the backlog, so the end of the
   /// refusal is detected without a retransmission.
@@ -127,6 +139,7 @@ class StoreScheduler {
   std::map<RetentionKey, TimePoint> first_failure_times_;
   std::uint64_t task_backlog_bytes_ = 0;  ///< Of the tasks that wait or run.
   std::uint64_t throttled_bytes_ = 0;     ///< Of those that are throttled.
+  std::uint64_t running_bytes_ = 0;       ///< Of those that run.
   std::uint64_t exempt_backlog_bytes_ = 0;
   bool is_isolated_ = false;
 };

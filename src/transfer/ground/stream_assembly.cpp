@@ -106,17 +106,22 @@ void StreamAssembly::write_ranks(bool needs_original_masks, status_format::Strea
 
 SpillSelection StreamAssembly::select_spill() const {
   SpillSelection selection{.scratch_offset = spilled_bytes_};
+  if (!format_.has_payload) return selection;
   for (const auto& [index, generation] : generations_) {
     if (!generation.is_complete() || generation.get_symbols().empty()) continue;
-    generation.solve_symbols();
+    if (!is_decoded()) generation.solve_symbols();
     selection.generation_indexes.push_back(index);
     for (const Symbol& symbol : generation.get_symbols()) selection.symbols.emplace_back(symbol.get_bytes());
   }
   return selection;
 }
 
+void StreamAssembly::solve_generations() const {
+  const std::lock_guard lock(solve_mutex_);
+  for (const auto& [index, generation] : generations_) generation.solve_symbols();
+}
+
 void StreamAssembly::finish_spill(const SpillSelection& selection) {
-  if (is_decoded()) return;
   for (const std::uint16_t index : selection.generation_indexes) {
     Generation& generation = generations_.at(index);
     const std::uint64_t byte_count = generation.get_size() * format_.get_symbol_bytes();

@@ -22,7 +22,7 @@ struct SpillSelection {
   std::vector<ByteView> symbols;
 };
 
-/// Once it is decoded, it does not change, so a worker thread may then call the const functions.
+/// Once it is decoded, only finish_spill() changes it, so a worker thread may then call the const functions.
 class StreamAssembly {
  public:
   /// `observer` may be null.
@@ -46,9 +46,12 @@ class StreamAssembly {
   [[nodiscard]] std::size_t get_solved_symbols() const { return solved_symbols_; }
   void write_ranks(bool needs_original_masks, status_format::StreamReport& report) const;
 
-  /// Selects every complete generation in memory. The views stay valid until finish_spill().
+  /// Selects every complete generation in memory. The views stay valid until finish_spill(), and hold the original
+  /// symbols after solve_generations().
   [[nodiscard]] SpillSelection select_spill() const;
-  /// Frees the symbols of `selection`, unless the stream has become decoded since.
+  /// Requires a decoded stream.
+  void solve_generations() const;
+  /// Frees the symbols of `selection`. No worker may be using the assembly.
   void finish_spill(const SpillSelection& selection);
   /// Returns the bytes of `range` of a decoded stream. `scratch` holds the first get_spilled_bytes() of its scratch
   /// file. Without payload, only the prefix has bytes. The first call computes the missing originals.

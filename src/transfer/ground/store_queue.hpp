@@ -1,0 +1,62 @@
+// The decoded segments that wait for one content store. Each store has its own jobs, so a slow one delays no other.
+#pragma once
+
+#include <array>
+
+#include "transfer/ground/store_job_limits.hpp"
+#include "transfer/ground/write_window.hpp"
+
+namespace crossflow {
+
+/// Each class has its own queue and jobs, so a small file never waits for a large one.
+enum class SegmentClass : std::uint8_t {
+  WholeFile,  ///< A small file of one segment. Such files share their syncs and requests.
+  SmallFile,  ///< A segment of another small file.
+  LargeFile
+};
+
+/// The default of NodeSettings::express_file_bytes, which a ground node does not learn from the sources.
+inline constexpr std::uint64_t kMaxSmallFileBytes = 10'000'000;
+
+[[nodiscard]] SegmentClass classify_segment(const SegmentTask& task);
+
+class StoreQueue {
+ public:
+  struct Job : SegmentQueue::Job {
+    SegmentClass segment_class = SegmentClass::WholeFile;
+    TimePoint start_time;
+  };
+  struct JobOutcome {
+    std::optional<Duration> latency;  ///< See WriteWindow::finish_write().
+    std::optional<bool> has_store_failed;  ///< nullopt if the job has not called the store.
+  };
+
+  explicit StoreQueue(const StoreJobLimits& limits);
+
+  void add_task(SegmentTask task, OptionalTime retry_time = std::nullopt);
+  /// Without `may_overlap`, a class starts a job only if it has none.
+  [[nodiscard]] OptionalTime get_start_time(bool may_overlap) const;
+  /// Requires that `now` has reached get_start_time().
+  Job start_job(bool may_overlap, TimePoint now);
+  void finish_job(const Job& job, JobOutcome outcome, TimePoint now);
+
+  [[nodiscard]] bool is_idle() const { return std::ranges::all_of(queues_, &SegmentQueue::is_idle); }
+  /// Counts the tenant's large files if `file_size` is that of one, and otherwise its small files.
+  [[nodiscard]] std::uint64_t get_waiting_bytes(const std::string& tenant, std::uint64_t file_size) const;
+  /// Returns how long the oldest unstored segment has waited.
+  [[nodiscard]] Duration get_delay(TimePoint now) const;
+  /// As get_delay(), but includes the segments that were stored last. nullopt if the store has not been used lately.
+  [[nodiscard]] std::optional<Duration> find_recent_delay(TimePoint now) const;
+
+ private:
+  [[nodiscard]] OptionalTime get_start_time(SegmentClass segment_class, bool may_overlap) const;
+  [[nodiscard]] SegmentQueue& get_queue(SegmentClass segment_class);
+  [[nodiscard]] const SegmentQueue& get_queue(SegmentClass segment_class) const;
+
+  std::array<SegmentQueue, 3> queues_;  ///< By class.
+  WriteWindow window_;                  ///< Of the class LargeFile.
+  TimePoint last_finish_time_ = TimePoint::min();
+  Duration last_delay_{};
+};
+
+}  // namespace crossflow
