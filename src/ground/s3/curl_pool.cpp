@@ -3,6 +3,7 @@
 #include <curl/curl.h>
 
 #include <algorithm>
+#include <utility>
 
 #include "base/file_system/buffer_cursor.hpp"
 
@@ -10,6 +11,9 @@ namespace crossflow {
 namespace {
 
 constexpr long kConnectTimeoutSeconds = 5;
+/// Linux sends 9 probes, so a host that has vanished costs 33 s even if a request allows a longer silence.
+constexpr long kKeepAliveIdleSeconds = 15;
+constexpr long kKeepAliveIntervalSeconds = 2;
 constexpr int kMaxPollMilliseconds = 1000;
 constexpr std::size_t kMaxResponseBytes = 64 << 20;
 constexpr curl_off_t kMinBytesPerSecond = 1024;
@@ -46,8 +50,9 @@ class CurlTransfer {
     if (!request.may_use_proxy) curl_easy_setopt(handle_, CURLOPT_NOPROXY, "*");
     curl_easy_setopt(handle_, CURLOPT_NOSIGNAL, 1L);
     curl_easy_setopt(handle_, CURLOPT_CONNECTTIMEOUT, kConnectTimeoutSeconds);
-    curl_easy_setopt(handle_, CURLOPT_LOW_SPEED_LIMIT, 1L);
-    curl_easy_setopt(handle_, CURLOPT_LOW_SPEED_TIME, static_cast<long>(request.stall_timeout.count()));
+    curl_easy_setopt(handle_, CURLOPT_TCP_KEEPALIVE, 1L);
+    curl_easy_setopt(handle_, CURLOPT_TCP_KEEPIDLE, kKeepAliveIdleSeconds);
+    curl_easy_setopt(handle_, CURLOPT_TCP_KEEPINTVL, kKeepAliveIntervalSeconds);
     curl_easy_setopt(handle_, CURLOPT_WRITEFUNCTION, append_response);
     curl_easy_setopt(handle_, CURLOPT_WRITEDATA, this);
     curl_easy_setopt(handle_, CURLOPT_HEADERFUNCTION, track_header_line);
@@ -90,6 +95,7 @@ class CurlTransfer {
         std::max<std::time_t>(curl_getdate(get_header("Last-Modified").c_str(), nullptr), 0);
     response_.has_request_id = !get_header("x-amz-request-id").empty();
     response_.is_delete_marker = get_header("x-amz-delete-marker") == "true";
+    response_.latency = TimePoint::clock::now() - start_time_;
     response_.was_repeated = try_count_ > 1;
     return std::move(response_);
   }
@@ -122,9 +128,12 @@ class CurlTransfer {
 
   static int check_deadline(void* context, curl_off_t /*response_bytes*/, curl_off_t received_bytes,
                             curl_off_t /*request_bytes*/, curl_off_t sent_bytes) {
-    const auto& transfer = *static_cast<CurlTransfer*>(context);
-    const std::chrono::seconds extension((received_bytes + sent_bytes) / kMinBytesPerSecond);
-    return TimePoint::clock::now() > transfer.start_time_ + transfer.request_.stall_timeout + extension ? 1 : 0;
+    auto& transfer = *static_cast<CurlTransfer*>(context);
+    const TimePoint now = TimePoint::clock::now();
+    const curl_off_t byte_count = received_bytes + sent_bytes;
+    if (std::exchange(transfer.moved_bytes_, byte_count) != byte_count) transfer.progress_time_ = now;
+    const std::chrono::seconds extension(byte_count / kMinBytesPerSecond);
+    return now > std::min(transfer.progress_time_, transfer.start_time_ + extension) + transfer.request_.stall_timeout ? 1 : 0;
   }
 
   std::string get_header(const char* name) {
@@ -136,6 +145,8 @@ class CurlTransfer {
   CURL* const handle_ = curl_easy_init();
   const CurlRequest& request_;
   const TimePoint start_time_ = TimePoint::clock::now();
+  TimePoint progress_time_ = start_time_;
+  curl_off_t moved_bytes_ = 0;
   BufferCursor<ByteView> body_;
   curl_slist* headers_ = nullptr;
   int try_count_ = 0;
@@ -180,6 +191,7 @@ std::vector<Result<CurlResponse>> CurlPool::perform_requests(std::span<const Cur
   if (idle_sets.empty()) idle_sets.emplace_back(curl_multi_init(), curl_multi_cleanup);
   const ConnectionSet multi = std::move(idle_sets.back());
   idle_sets.pop_back();
+  const std::uint64_t initial_timeout_count = timeout_count_;
   lock.unlock();
   CROSSFLOW_CHECK(kInitializationCode == CURLE_OK && multi);
   curl_multi_setopt(multi.get(), CURLMOPT_MAXCONNECTS, static_cast<long>(kMaxConcurrentRequestCount));
@@ -198,14 +210,21 @@ std::vector<Result<CurlResponse>> CurlPool::perform_requests(std::span<const Cur
       const CURLcode code =
           message->data.result == CURLE_ABORTED_BY_CALLBACK ? CURLE_OPERATION_TIMEDOUT : message->data.result;
       const Result<CurlResponse>& response = responses[position->first] = position->second.take_response(code);
+      if (code == CURLE_OPERATION_TIMEDOUT) close_idle_connections();
       // The requests that have not started would each wait for the same timeout.
       while (code == CURLE_OPERATION_TIMEDOUT && next_index < requests.size()) responses[next_index++] = response;
       transfers.erase(position);
     }
   }
   lock.lock();
-  idle_sets.push_back(multi);
+  if (timeout_count_ == initial_timeout_count) idle_sets.push_back(multi);
   return responses;
+}
+
+void CurlPool::close_idle_connections() {
+  const std::lock_guard lock(mutex_);
+  ++timeout_count_;
+  for (auto& [serves_batches, sets] : idle_sets_) sets.clear();
 }
 
 }  // namespace crossflow

@@ -35,6 +35,7 @@ struct CurlResponse {
   bool has_request_id = false;           ///< It has the header x-amz-request-id.
   bool is_delete_marker = false;         ///< It has the header x-amz-delete-marker: true.
   std::chrono::seconds retry_after{};
+  Duration latency{};
   bool was_repeated = false;  ///< An earlier try may have taken effect too.
 };
 
@@ -53,17 +54,20 @@ class CurlPool {
   explicit CurlPool(std::optional<std::string> ca_bundle_path) : ca_bundle_path_(std::move(ca_bundle_path)) {}
 
   /// Repeats a request only if an idle connection turns out to be closed. Any status is a success, and every failure is
-  /// Unavailable.
+  /// Unavailable. A timeout closes all idle connections, since a failover silences them together.
   std::vector<Result<CurlResponse>> perform_requests(std::span<const CurlRequest> requests);
 
  private:
   /// A multi handle, which owns its connections.
   using ConnectionSet = std::shared_ptr<void>;
 
+  void close_idle_connections();
+
   const std::optional<std::string> ca_bundle_path_;
   std::mutex mutex_;
   /// The key tells whether the sets serve batches. Otherwise every set would come to hold a batch's connections.
   std::map<bool, std::vector<ConnectionSet>> idle_sets_;
+  std::uint64_t timeout_count_ = 0;
 };
 
 }  // namespace crossflow

@@ -158,8 +158,11 @@ std::vector<Result<S3Response>> S3Client::send_requests(std::span<const S3Reques
     const Duration delay = backoff.take_delay();
     const std::string access_key_id = credentials->access_key_id;
     std::vector<CurlRequest> signed_requests;
-    for (const std::size_t index : pending_indices)
-      signed_requests.push_back(make_signed_request(requests[index], *credentials));
+    const auto expected_duration = std::chrono::ceil<std::chrono::seconds>(3 * get_peak_latency());
+    for (const std::size_t index : pending_indices) {
+      std::chrono::seconds& timeout = signed_requests.emplace_back(make_signed_request(requests[index], *credentials)).stall_timeout;
+      if (try_count == 1) timeout = std::min(timeout, std::max(requests[index].first_stall_timeout, expected_duration));
+    }
     std::vector<Result<CurlResponse>> replies = pool_.perform_requests(signed_requests);
     const std::set<std::size_t> unconfirmed_indices =
         find_unconfirmed_replies(requests, pending_indices, replies, *credentials);
@@ -170,6 +173,7 @@ std::vector<Result<S3Response>> S3Client::send_requests(std::span<const S3Reques
         outage_end_time_ = TimePoint::clock::now() + delay;
         outage_error_ = reply.error();
       }
+      if (reply) record_latency(reply->latency);
       const bool was_repeated = try_count > 1 || (reply && reply->was_repeated);
       responses[index] = reply.and_then([&](CurlResponse& response) -> Result<S3Response> {
         response.was_repeated = was_repeated;
@@ -203,6 +207,19 @@ std::vector<Result<S3Response>> S3Client::send_requests(std::span<const S3Reques
     if (!pending_indices.empty()) std::this_thread::sleep_for(delay);
   }
   return responses;
+}
+
+Duration S3Client::get_peak_latency() {
+  const std::lock_guard lock(mutex_);
+  return TimePoint::clock::now() < peak_expiry_time_ ? peak_latency_ : Duration();
+}
+
+void S3Client::record_latency(Duration latency) {
+  const TimePoint now = TimePoint::clock::now();
+  const std::lock_guard lock(mutex_);
+  if (latency < peak_latency_ && now < peak_expiry_time_) return;
+  peak_latency_ = latency;
+  peak_expiry_time_ = now + 1min;
 }
 
 std::set<std::size_t> S3Client::find_unconfirmed_replies(std::span<const S3Request> requests,

@@ -22,6 +22,8 @@ struct S3Request {
   bool has_checksum_header = true;
   /// The request fails once no data has moved for this long.
   std::chrono::seconds stall_timeout = 20s;
+  /// As stall_timeout, for the first try, whose connection may be dead. It grows with the store's recent latency.
+  std::chrono::seconds first_stall_timeout = 4s;
 };
 
 using S3Response = CurlResponse;
@@ -60,6 +62,9 @@ class S3Client {
                                                  std::span<const std::size_t> request_indices,
                                                  std::span<const Result<CurlResponse>> replies,
                                                  const AwsCredentials& credentials);
+  /// Returns the highest latency of about the last minute.
+  Duration get_peak_latency();
+  void record_latency(Duration latency);
   [[nodiscard]] CurlRequest make_signed_request(const S3Request& request, const AwsCredentials& credentials) const;
   [[nodiscard]] std::string make_url(const S3Request& request) const;
 
@@ -69,6 +74,8 @@ class S3Client {
   /// Until this time requests fail at once, so that a batch waits for an unreachable store only once.
   TimePoint outage_end_time_;
   Error outage_error_{};
+  Duration peak_latency_{};
+  TimePoint peak_expiry_time_;
 };
 
 }  // namespace crossflow

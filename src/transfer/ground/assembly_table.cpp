@@ -114,8 +114,10 @@ std::uint64_t& AssemblyTable::get_byte_gauge(const Entry& entry) {
 
 OptionalTime AssemblyTable::get_scratch_job_time() const {
   const bool has_work =
-      !is_directory_ready_ || !obsolete_paths_.empty() || counters_.assembly_bytes > settings_.max_assembly_bytes || needs_decoded_spill();
-  return has_work ? earliest_scratch_job_time_ : std::nullopt;
+      !is_directory_ready_ || !obsolete_paths_.empty() || counters_.assembly_bytes > settings_.max_assembly_bytes;
+  if (!earliest_scratch_job_time_) return std::nullopt;
+  return get_earliest(has_work ? earliest_scratch_job_time_ : std::nullopt,
+                      needs_decoded_spill() ? earliest_decoded_spill_time_ : OptionalTime());
 }
 
 std::vector<AssemblyTable::Entry*> AssemblyTable::list_incomplete_entries() {
@@ -174,6 +176,7 @@ void AssemblyTable::start_scratch_job() {
       ScratchJob{!is_directory_ready_, std::exchange(obsolete_paths_, {})});
   select_incomplete_spills(job->spills);
   select_decoded_spills(job->spills);
+  job->is_queue_full = needs_decoded_spill() && std::ranges::none_of(job->spills, &Spill::is_decoded);
   executor_.submit_work(
       [this, job] { return run_scratch_job(*job); },
       [this, job](const Result<>& result, TimePoint now) { finish_scratch_job(std::move(*job), result, now); });
@@ -202,9 +205,8 @@ Result<> AssemblyTable::run_scratch_job(ScratchJob& job) const {
 }
 
 void AssemblyTable::finish_scratch_job(ScratchJob job, const Result<>& result, TimePoint now) {
-  // Space that a removal has freed may be needed at once.
-  const bool has_progress = !job.spills.empty() || (!job.removed_paths.empty() && needs_decoded_spill());
-  earliest_scratch_job_time_ = result && has_progress ? now : now + kScratchRetryDelay;
+  earliest_scratch_job_time_ = result && !job.spills.empty() ? now : now + kScratchRetryDelay;
+  earliest_decoded_spill_time_ = result && !job.is_queue_full ? now : now + kScratchRetryDelay;
   has_scratch_error_ = !result;
   if (!result) {
     ++counters_.scratch_errors;

@@ -69,6 +69,7 @@ class AssemblyTable {
     bool resets_directory = false;
     std::vector<std::string> removed_paths;
     std::vector<Spill> spills;
+    bool is_queue_full = false;  ///< A decoded segment had to be spilled, but none could be.
     std::optional<std::uint64_t> available_bytes;  ///< Of the volume, after the job.
   };
 
@@ -97,6 +98,7 @@ class AssemblyTable {
   bool is_directory_ready_ = false;
   bool has_scratch_error_ = false;  ///< In the last job.
   std::uint64_t queue_capacity_ = 0;
+  TimePoint earliest_decoded_spill_time_;
   std::uint64_t running_bytes_ = 0;
   std::vector<std::string> obsolete_paths_;
   OptionalTime earliest_scratch_job_time_;  ///< nullopt while a job runs.

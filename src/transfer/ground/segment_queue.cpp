@@ -1,7 +1,5 @@
 #include "transfer/ground/segment_queue.hpp"
 
-#include "base/core/arithmetic.hpp"
-
 namespace crossflow {
 namespace {
 
@@ -32,7 +30,7 @@ void SegmentQueue::add_ready_task(SegmentTask task) {
 OptionalTime SegmentQueue::get_start_time() const {
   const bool is_reserved = regular_job_count_ == limits_.job_count;
   if (is_reserved && reserved_job_count_ == limits_.reserved_job_count) return std::nullopt;
-  const TimePoint earliest_time = is_failing_ ? last_start_time_ + kFailingJobInterval : TimePoint::min();
+  const TimePoint earliest_time = is_failing_ ? last_start_time_ + kFailingJobInterval : TimePoint();
   if (find_next_tenant(is_reserved) != schedule_.end()) return earliest_time;
   return retries_.empty() ? OptionalTime() : std::max(earliest_time, retries_.begin()->first);
 }
@@ -51,7 +49,7 @@ SegmentQueue::Job SegmentQueue::start_job(TimePoint now) {
   Job job{.is_reserved = regular_job_count_ == limits_.job_count};
   const std::size_t batch_size = job.is_reserved ? limits_.reserved_batch_size : limits_.batch_size;
   // A reserved job is as much shorter in bytes as in files.
-  const std::uint64_t batch_bytes = divide_rounding_up(limits_.batch_bytes * batch_size, limits_.batch_size);
+  const std::uint64_t batch_bytes = limits_.batch_bytes * batch_size / limits_.batch_size;
   while (job.tasks.size() < batch_size && job.byte_count < batch_bytes) {
     const auto next = find_next_tenant(job.is_reserved);
     if (next == schedule_.end()) break;

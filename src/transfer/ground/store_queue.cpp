@@ -5,14 +5,14 @@ namespace {
 
 using enum SegmentClass;
 
-constexpr SegmentClass kSegmentClasses[] = {WholeFile, SmallFile, LargeFile};
+constexpr SegmentClass kSegmentClasses[] = {SingleSegment, SmallFile, LargeFile};
 constexpr Duration kDelayLifetime = 10s;
 
 }  // namespace
 
 SegmentClass classify_segment(const SegmentTask& task) {
   if (task.file_size > kMaxSmallFileBytes) return LargeFile;
-  return task.is_whole_file ? WholeFile : SmallFile;
+  return task.is_whole_file ? SingleSegment : SmallFile;
 }
 
 StoreQueue::StoreQueue(const StoreJobLimits& limits)
@@ -69,7 +69,7 @@ void StoreQueue::finish_job(const Job& job, JobOutcome outcome, TimePoint now) {
 
 std::uint64_t StoreQueue::get_waiting_bytes(const std::string& tenant, std::uint64_t file_size) const {
   if (file_size > kMaxSmallFileBytes) return get_queue(LargeFile).get_waiting_bytes(tenant);
-  return get_queue(WholeFile).get_waiting_bytes(tenant) + get_queue(SmallFile).get_waiting_bytes(tenant);
+  return get_queue(SingleSegment).get_waiting_bytes(tenant) + get_queue(SmallFile).get_waiting_bytes(tenant);
 }
 
 Duration StoreQueue::get_delay(TimePoint now) const {

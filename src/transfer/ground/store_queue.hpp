@@ -10,7 +10,7 @@ namespace crossflow {
 
 /// Each class has its own queue and jobs, so a small file never waits for a large one.
 enum class SegmentClass : std::uint8_t {
-  WholeFile,  ///< A small file of one segment. Such files share their syncs and requests.
+  SingleSegment,  ///< A small file of one segment. Such files share their syncs and requests.
   SmallFile,  ///< A segment of another small file.
   LargeFile
 };
@@ -23,7 +23,7 @@ inline constexpr std::uint64_t kMaxSmallFileBytes = 10'000'000;
 class StoreQueue {
  public:
   struct Job : SegmentQueue::Job {
-    SegmentClass segment_class = SegmentClass::WholeFile;
+    SegmentClass segment_class = SegmentClass::SingleSegment;
     TimePoint start_time;
   };
   struct JobOutcome {

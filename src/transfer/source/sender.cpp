@@ -285,14 +285,14 @@ class SpoolSender final : public Sender, private TransferListener {
   }
   void handle_reply(ByteView payload, TimePoint now) override { exchange_.handle_reply(payload, now); }
   [[nodiscard]] OptionalTime get_wake_time() const override {
-    const Transfer* deferred = deferrals_.find_next_transfer();
-    const OptionalTime deferral_end_time = deferred == nullptr ? OptionalTime() : deferred->deferral_end_time;
+    const std::optional<DeferralQueue::Retry> retry = deferrals_.find_next_retry();
+    const OptionalTime deferral_end_time = retry ? retry->time : OptionalTime();
     return get_earliest(get_earliest(exchange_.get_wake_time(), deferral_end_time),
                         get_earliest(reader_.get_wake_time(), updater_.get_wake_time()));
   }
 
   [[nodiscard]] GroundCondition get_ground_condition() const override {
-    const bool is_waiting = exchange_.get_transfer_count() > 0 || deferrals_.find_next_transfer() != nullptr;
+    const bool is_waiting = exchange_.get_transfer_count() > 0 || deferrals_.find_next_retry();
     return is_waiting ? exchange_.get_ground_condition() : GroundCondition{};
   }
   [[nodiscard]] const SenderCounters& get_counters() const override { return context_.counters; }
@@ -342,6 +342,7 @@ class SpoolSender final : public Sender, private TransferListener {
     Flow& flow = flows_[find_or_add_flow(transfer.record.key.tenant)];
     const std::int64_t sequence = transfer.record.handle.sequence;
     if (previous == Deferred) deferrals_.remove_transfer(transfer);
+    if (previous == Querying && phase != Deferred) deferrals_.record_success(transfer);
     if (phase == Querying) {
       flow.querying_sequences.insert(sequence);
       ++querying_file_count_;
@@ -527,10 +528,11 @@ class SpoolSender final : public Sender, private TransferListener {
   }
 
   void end_deferrals(TimePoint now) {
-    while (Transfer* transfer = deferrals_.find_next_transfer()) {
-      if (transfer->deferral_end_time > now) return;
-      set_phase(*transfer, AwaitingQuery);
-      on_changed(*transfer, now);
+    while (const std::optional<DeferralQueue::Retry> retry = deferrals_.find_next_retry()) {
+      if (retry->time > now) return;
+      deferrals_.record_retry(*retry->transfer, now);
+      set_phase(*retry->transfer, AwaitingQuery);
+      on_changed(*retry->transfer, now);
     }
   }
 

@@ -12,7 +12,7 @@ enum class TransferPhase : std::uint8_t {
   Querying,       ///< Open, and waits for that answer.
   Sending,        ///< Open: sends, repairs and waits for the receipt. A cancellation leaves it open.
   Committing,     ///< Open, but silent until its outcome is durable.
-  Deferred        ///< Closed for a while, because its store has failed.
+  Deferred        ///< Closed for a while, because its store has failed or has a full queue.
 };
 
 /// An open transfer has an OutgoingFile.

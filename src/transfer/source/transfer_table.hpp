@@ -28,6 +28,7 @@ struct Transfer {
   TimePoint load_time;
   bool is_queried = false;                         ///< It has been in the phase Querying.
   TimePoint deferral_end_time = TimePoint::min();  ///< Of its latest deferral.
+  std::optional<std::uint32_t> deferring_store_index;  ///< Until the ground has answered a retry.
   TransferPhase phase = TransferPhase::Idle;       ///< Only the sender changes it.
   bool needs_ledger_query = false;                 ///< It was loaded as Failed, but the ground may have released it.
   std::unique_ptr<Error> read_error;               ///< Set while a read of the spool is being retried.
@@ -48,7 +49,7 @@ class TransferListener {
   /// The transfer's record, queue or query time may have changed. It may be closed during the call.
   virtual void on_changed(Transfer& transfer, TimePoint now) = 0;
   virtual void on_segment_rejected(Transfer& transfer, std::uint32_t segment_index) = 0;
-  /// The file's store has failed while another one works. The transfer is closed during the call.
+  /// The file's store has failed while another one works, or has a full queue. The transfer is closed during the call.
   virtual void on_deferred(Transfer& transfer, std::uint32_t store_index, TimePoint now) = 0;
   virtual void on_damaged(Transfer& transfer, const Error& error, TimePoint now) = 0;
   /// `entry` has a verified signature.
