@@ -55,7 +55,8 @@ struct NodeSettings {
   ByteCount min_segment_bytes = 8 << 20;
   /// A ground node spills incomplete segments beyond this size to its scratch directory.
   ByteCount max_assembly_bytes = 512 << 20;
-  /// See ReceiverSettings.
+  /// See ReceiverSettings for these two. Only tests change the first.
+  ByteCount max_store_backlog_bytes = 256 << 20;
   std::optional<ByteCount> max_store_queue_bytes;
   /// A satellite accepts files and relays before this time, but sends none of its own data.
   std::optional<WallTime> transmit_start;

@@ -19,6 +19,12 @@ bool is_isolated(const PortSet& ports) {
   return true;
 }
 
+std::vector<std::string> list_store_names(const GroundStores& stores) {
+  std::vector<std::string> names;
+  for (const StoreLocation& location : stores.locations) names.push_back(location.name);
+  return names;
+}
+
 /// For one port. The source of a dropped request asks again.
 constexpr std::size_t kMaxEarlyRequestCount = 64;
 
@@ -38,6 +44,10 @@ GroundNode::GroundNode(const NodeSettings& settings, const NodeEnvironment& envi
       receiver_({.symbol_format = settings.symbol_format,
                  .scratch_directory = environment.state_directory + "/scratch",
                  .max_assembly_bytes = settings.max_assembly_bytes,
+                 .max_store_backlog_bytes = settings.max_store_backlog_bytes,
+                 .max_store_queue_bytes = settings.max_store_queue_bytes,
+                 .max_small_file_bytes = std::max(settings.express_file_bytes, settings.min_segment_bytes),
+                 .store_names = list_store_names(stores),
                  .wall_clock = environment.wall_clock,
                  .content_handler = stores.settings.content_handler},
                 supervisor_.get_store(), environment.file_system, environment.credentials, environment.executor,
@@ -45,6 +55,7 @@ GroundNode::GroundNode(const NodeSettings& settings, const NodeEnvironment& envi
       announced_states_(settings.ports.size(), StoreState::Working),
       wall_clock_(environment.wall_clock) {
   supervisor_.set_monitor(receiver_.get_store_monitor());
+  if (settings.policy) receiver_.set_policy(settings.policy);
 }
 
 OptionalTime GroundNode::get_wake_time() const {
@@ -69,6 +80,7 @@ NodeStatistics GroundNode::get_statistics() const {
   NodeStatistics statistics = Node::get_statistics();
   statistics.receiver = receiver_.get_counters();
   supervisor_.add_faults(statistics.faults);
+  receiver_.add_faults(statistics.faults);
   statistics.received_symbol_hops = received_symbol_hops_;
   statistics.redirected_symbols = relay_.get_relayed_symbols();
   return statistics;

@@ -40,6 +40,7 @@ class GroundNode final : public Node {
              ReceiverObserver* observer, TimePoint now);
 
   void poll_role(TimePoint now) override;
+  void set_policy(const std::shared_ptr<const FleetPolicy>& policy) override { receiver_.set_policy(policy); }
   void handle_routed_message(RoutedMessage message, TimePoint now) override;
   bool handle_backhaul_message(PortIndex port, ByteView message, TimePoint /*now*/) override {
     return relay_.handle_message(port, message);

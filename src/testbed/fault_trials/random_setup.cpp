@@ -45,7 +45,7 @@ class SetupGenerator {
       host.node.min_segment_bytes = segment_bytes;
       host.node.express_file_bytes = 20'000;
       if (random_.draw_event(0.5)) host.node.striped_file_bytes = 50'000;
-      if (random_.draw_event(0.3)) host.node.max_assembly_bytes = 64 << 10;
+      if (random_.draw_event(0.3)) host.node.max_assembly_bytes = host.node.max_store_backlog_bytes = 64 << 10;
       host.max_job_delay = random_.draw_element<Duration>({0ms, 30ms, 200ms});
     }
   }

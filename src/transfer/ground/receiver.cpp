@@ -182,8 +182,10 @@ class Receiver::Implementation final : public StoreListener {
       return drop_segment(*entry->assembly, TimePoint::max());
     if (is_overflowing(header, now)) return drop_segment(*entry->assembly, now + kOverflowDeferral);
     scheduler_.add_segment(entry->assembly, assemblies_.get_scratch_path(*entry), entry->counted_bytes,
-                           get_weight(header.key.file.tenant), entry->is_urgent, now);
+                           {get_weight(header.key.file.tenant), is_large(header.segmentation.file_size), entry->is_urgent}, now);
   }
+
+  [[nodiscard]] bool is_large(std::uint64_t file_size) const { return file_size > settings_.max_small_file_bytes; }
 
   [[nodiscard]] double get_weight(const std::string& tenant) const {
     const auto position = policy_->find(tenant);
@@ -193,7 +195,7 @@ class Receiver::Implementation final : public StoreListener {
   /// A large file's segments outlast an outage, so that they are sent once. A small file is deferred, which closes it,
   /// because its source could not keep every one open.
   [[nodiscard]] bool may_wait_for_failed_store(const StreamHeader& header) const {
-    return settings_.max_store_queue_bytes > 0 && header.segmentation.file_size > kMaxSmallFileBytes;
+    return settings_.max_store_queue_bytes > 0 && is_large(header.segmentation.file_size);
   }
 
   /// Otherwise only withheld credit limits the backlog.
@@ -204,7 +206,7 @@ class Receiver::Implementation final : public StoreListener {
   /// True if the tenant should send no more files of this size class to the file's store.
   [[nodiscard]] bool is_queue_full(const FileKey& file, std::uint64_t file_size, TimePoint now) const {
     if (!has_store_queues()) return false;
-    const std::uint64_t byte_count = scheduler_.get_delayed_bytes(file, file_size, now);
+    const std::uint64_t byte_count = scheduler_.get_delayed_bytes(file, is_large(file_size), now);
     // An outage can last for hours, during which other files make better use of the downlinks.
     if (scheduler_.is_store_failed(file) && byte_count > settings_.max_store_backlog_bytes) return true;
     // The rest of the space takes what the sources send until they have learned of this.

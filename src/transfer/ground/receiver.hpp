@@ -35,6 +35,7 @@ struct ReceiverSettings {
   /// space. nullopt selects 16 GiB with several stores. With one it selects 0, since there is no other store to protect,
   /// and withheld credit lets the bargaining divide the store (journal/slow-stores.md).
   std::optional<std::uint64_t> max_store_queue_bytes;
+  std::uint64_t max_small_file_bytes = 10'000'000;  ///< Such files never wait for the writes of larger ones.
   std::vector<std::string> store_names;  ///< For add_faults().
   WallClock wall_clock;
   const ContentHandler* content_handler = &get_default_content_handler();

@@ -14,13 +14,19 @@ namespace crossflow {
 
 class StreamAssembly;
 
+/// Each class has its own queue and jobs, so a small file never waits for a large one.
+enum class SegmentClass : std::uint8_t {
+  SingleSegment,  ///< A whole small file. Such files share their syncs and requests.
+  SmallFile,      ///< A segment of another small file.
+  LargeFile
+};
+
 struct SegmentTask {
   std::weak_ptr<const StreamAssembly> assembly;
   std::string tenant;
   std::string scratch_path;
   std::uint64_t backlog_bytes = 0;  ///< What the segment adds to ReceiverCounters::store_backlog_bytes.
-  std::uint64_t file_size = 0;
-  bool is_whole_file = false;
+  SegmentClass segment_class = SegmentClass::SingleSegment;
   double weight = 1;  ///< Of its tenant.
   TimePoint decode_time;
   TimePoint deadline;         ///< Orders the tasks of one tenant.

@@ -10,11 +10,6 @@ constexpr Duration kDelayLifetime = 10s;
 
 }  // namespace
 
-SegmentClass classify_segment(const SegmentTask& task) {
-  if (task.file_size > kMaxSmallFileBytes) return LargeFile;
-  return task.is_whole_file ? SingleSegment : SmallFile;
-}
-
 StoreQueue::StoreQueue(const StoreJobLimits& limits)
     : queues_{SegmentQueue(limits.whole_files), SegmentQueue({limits.segment_job_count}),
               SegmentQueue({limits.segment_job_count})},
@@ -29,7 +24,7 @@ const SegmentQueue& StoreQueue::get_queue(SegmentClass segment_class) const {
 }
 
 void StoreQueue::add_task(SegmentTask task, OptionalTime retry_time) {
-  SegmentQueue& queue = get_queue(classify_segment(task));
+  SegmentQueue& queue = get_queue(task.segment_class);
   queue.add_task(std::move(task), retry_time);
 }
 
@@ -67,8 +62,8 @@ void StoreQueue::finish_job(const Job& job, JobOutcome outcome, TimePoint now) {
   last_delay_ = now - job.oldest_decode_time.value_or(now);
 }
 
-std::uint64_t StoreQueue::get_waiting_bytes(const std::string& tenant, std::uint64_t file_size) const {
-  if (file_size > kMaxSmallFileBytes) return get_queue(LargeFile).get_waiting_bytes(tenant);
+std::uint64_t StoreQueue::get_waiting_bytes(const std::string& tenant, bool is_large) const {
+  if (is_large) return get_queue(LargeFile).get_waiting_bytes(tenant);
   return get_queue(SingleSegment).get_waiting_bytes(tenant) + get_queue(SmallFile).get_waiting_bytes(tenant);
 }
 

@@ -8,18 +8,6 @@
 
 namespace crossflow {
 
-/// Each class has its own queue and jobs, so a small file never waits for a large one.
-enum class SegmentClass : std::uint8_t {
-  SingleSegment,  ///< A small file of one segment. Such files share their syncs and requests.
-  SmallFile,  ///< A segment of another small file.
-  LargeFile
-};
-
-/// The default of NodeSettings::express_file_bytes, which a ground node does not learn from the sources.
-inline constexpr std::uint64_t kMaxSmallFileBytes = 10'000'000;
-
-[[nodiscard]] SegmentClass classify_segment(const SegmentTask& task);
-
 class StoreQueue {
  public:
   struct Job : SegmentQueue::Job {
@@ -41,8 +29,8 @@ class StoreQueue {
   void finish_job(const Job& job, JobOutcome outcome, TimePoint now);
 
   [[nodiscard]] bool is_idle() const { return std::ranges::all_of(queues_, &SegmentQueue::is_idle); }
-  /// Counts the tenant's large files if `file_size` is that of one, and otherwise its small files.
-  [[nodiscard]] std::uint64_t get_waiting_bytes(const std::string& tenant, std::uint64_t file_size) const;
+  /// Counts either the tenant's large files or its small ones.
+  [[nodiscard]] std::uint64_t get_waiting_bytes(const std::string& tenant, bool is_large) const;
   /// Returns how long the oldest unstored segment has waited.
   [[nodiscard]] Duration get_delay(TimePoint now) const;
   /// As get_delay(), but includes the segments that were stored last. nullopt if the store has not been used lately.

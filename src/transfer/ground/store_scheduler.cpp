@@ -64,18 +64,18 @@ StoreScheduler::StoreScheduler(ReleaseProtocol protocol, DeliveryStore& store, E
 }
 
 void StoreScheduler::add_segment(const std::shared_ptr<const StreamAssembly>& assembly, std::string scratch_path,
-                                 std::uint64_t backlog_bytes, double weight, bool is_urgent, TimePoint now) {
+                                 std::uint64_t backlog_bytes, SegmentPriority priority, TimePoint now) {
   const StreamHeader& header = *assembly->get_header();
+  const SegmentClass small_class = header.segmentation.get_segment_count() == 1 ? SegmentClass::SingleSegment : SegmentClass::SmallFile;
   find_or_add_queue(header.key.file)
       .add_task({.assembly = assembly,
                  .tenant = header.key.file.tenant,
                  .scratch_path = std::move(scratch_path),
                  .backlog_bytes = backlog_bytes,
-                 .file_size = header.segmentation.file_size,
-                 .is_whole_file = header.segmentation.get_segment_count() <= 1,
-                 .weight = weight,
+                 .segment_class = priority.is_large ? SegmentClass::LargeFile : small_class,
+                 .weight = priority.weight,
                  .decode_time = now,
-                 .deadline = compute_deadline(header.segmentation.file_size, is_urgent, now)});
+                 .deadline = compute_deadline(header.segmentation.file_size, priority.is_urgent, now)});
   task_backlog_bytes_ += backlog_bytes;
   slow_store_check_time_ = slow_store_check_time_.value_or(now + kSlowStoreCheckInterval);
 }
@@ -85,11 +85,11 @@ StoreQueue& StoreScheduler::find_or_add_queue(const FileKey& file) {
   return queues.segments.try_emplace(store_.find_content_store_index(file), queues.limits).first->second;
 }
 
-std::uint64_t StoreScheduler::get_delayed_bytes(const FileKey& file, std::uint64_t file_size, TimePoint now) const {
+std::uint64_t StoreScheduler::get_delayed_bytes(const FileKey& file, bool is_large, TimePoint now) const {
   const auto& segments = queues_[store_.get_store_index(file)].segments;
   const auto position = segments.find(store_.find_content_store_index(file));
   if (position == segments.end() || position->second.get_delay(now) < kMinQueueDelay) return 0;
-  return position->second.get_waiting_bytes(file.tenant, file_size);
+  return position->second.get_waiting_bytes(file.tenant, is_large);
 }
 
 bool StoreScheduler::may_overlap_jobs() const { return running_bytes_ < kMaxRunningBytes; }

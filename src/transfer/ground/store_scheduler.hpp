@@ -27,6 +27,12 @@ class StoreListener {
   virtual void on_query_finished(const StoreQuery& query, const Result<FileProgress>& result, TimePoint now) = 0;
 };
 
+struct SegmentPriority {
+  double weight = 1;  ///< Of the tenant.
+  bool is_large = false;
+  bool is_urgent = false;
+};
+
 class StoreScheduler {
  public:
   StoreScheduler(ReleaseProtocol protocol, DeliveryStore& store, Executor& executor, StoreListener& listener,
@@ -34,7 +40,7 @@ class StoreScheduler {
 
   /// The scheduler drops a queued segment once no other owner holds `assembly`. A running job is such an owner.
   void add_segment(const std::shared_ptr<const StreamAssembly>& assembly, std::string scratch_path,
-                   std::uint64_t backlog_bytes, double weight, bool is_urgent, TimePoint now);
+                   std::uint64_t backlog_bytes, SegmentPriority priority, TimePoint now);
   void add_query(StoreQuery query);
   /// True from on_store_failed() until a probe succeeds. Only queries start for the store of `key` then.
   [[nodiscard]] bool is_store_failed(const FileKey& key) const {
@@ -46,7 +52,7 @@ class StoreScheduler {
 
   [[nodiscard]] std::uint64_t get_running_bytes() const { return running_bytes_; }
   /// Returns the bytes of the file's tenant and size class that wait for its store, or 0 if that store keeps up.
-  [[nodiscard]] std::uint64_t get_delayed_bytes(const FileKey& file, std::uint64_t file_size, TimePoint now) const;
+  [[nodiscard]] std::uint64_t get_delayed_bytes(const FileKey& file, bool is_large, TimePoint now) const;
   [[nodiscard]] const SlowStoreDetector& get_slow_stores() const { return slow_stores_; }
 
   /// While this is set, no job starts that could sign a release.

@@ -11,8 +11,9 @@ namespace {
 
 /// Bounds a file's memory while the ground does not answer. It allows at least 32 GiB in an open-loop pass.
 constexpr std::size_t kMaxOpenStreams = 4096;
-/// How many unstored segments a resumed file asks about. Later ones are sent from their start.
-constexpr std::size_t kMaxProbedStreams = 16;
+/// How many unstored segments a resumed file asks about at first. It asks about two more for each that has arrived,
+/// because a slow store can have thousands in its queue. Later ones are sent from their start.
+constexpr std::size_t kInitialProbeCount = 16;
 constexpr Duration kLeaseRenewalInterval = 10min;
 /// A file that has waited longer is part of a backlog. Redundancy would lengthen that by more than a fade costs.
 constexpr Duration kMaxProtectedAge = 300ms;
@@ -77,6 +78,7 @@ void OutgoingFile::start_cancellation(TimePoint now) {
   if (phase_ == Phase::Cancelling) return;
   phase_ = Phase::Cancelling;
   streams_.clear();
+  held_segment_indices_.clear();
   advance_queue(now);
   file_query_time_ = now;
   file_query_backoff_.reset_delay();
@@ -183,6 +185,8 @@ QueryTarget OutgoingFile::write_query(status_format::Query& query, TimePoint now
   file_query.set_file_id(record_.key.file_id);
   file_query.set_manifest_hash(to_field(record_.manifest_hash));
   file_query.set_upload_id(record_.upload_id);
+  if (phase_ == Phase::QueryingStore && stored_segment_count_ == 0 && get_priority(record_) != Priority::Urgent)
+    file_query.set_waiting_file_size(record_.size);
   file_query.set_is_cancellation(phase_ == Phase::Cancelling);
   if (phase_ == Phase::QueryingStore || phase_ == Phase::Cancelling || stored_segment_count_ == segments_.size()) {
     file_query_time_ = context_.align_query_time(now, file_query_backoff_.take_delay());
@@ -204,6 +208,13 @@ bool OutgoingFile::handle_stream_report(StreamReference reference, const status_
   OutgoingStream* stream = find_stream(reference);
   if (stream == nullptr) return false;
   const bool is_empty = report.state() == status_format::RECEIVING && report.rank_runs().empty();
+  const bool has_probe_succeeded = stream->is_probing() && report.state() != status_format::RECEIVING;
+  if (has_probe_succeeded && phase_ == Phase::ProbingStreams) start_probes(2, now);
+  if (report.is_queue_full()) {
+    held_segment_indices_.insert(reference.segment_index);
+  } else {
+    held_segment_indices_.erase(reference.segment_index);
+  }
   if (report.state() == status_format::STORED) {
     stream->confirm_all(ground_node, now);
     mark_stored(reference.segment_index, now);
@@ -248,8 +259,8 @@ void OutgoingFile::handle_file_report(const status_format::FileReport& report, T
     // The only stream of a file belongs to the node that has just reported, unless it may have been steered.
     const bool needs_probes = segments_.size() > 1 || report.has_streams() ||
                               context_.steering.list_likely_addresses(make_address(0), now).size() > 1;
-    while (needs_probes && unsent_segment_count_ > 0 && streams_.size() < kMaxProbedStreams)
-      open_next_stream().start_probe(now);
+    next_probe_index_ = 0;
+    if (needs_probes) start_probes(subtract_saturating(kInitialProbeCount, streams_.size()), now);
   }
   advance_queue(now);
 }
@@ -286,7 +297,10 @@ void OutgoingFile::set_segment_state(std::uint32_t index, SegmentState state) {
     ++stored_segment_count_;
     stored_bytes_ += size;
   }
-  if (state != SegmentState::Open) streams_.erase(index);
+  if (state != SegmentState::Open) {
+    streams_.erase(index);
+    held_segment_indices_.erase(index);
+  }
   CROSSFLOW_CHECK(unsent_segment_count_ + stored_segment_count_ + streams_.size() <= segments_.size());
   CROSSFLOW_CHECK(stored_bytes_ <= record_.size && unsent_segment_bytes_ <= record_.size - stored_bytes_);
   CROSSFLOW_CHECK(stored_segment_count_ < segments_.size() || stored_bytes_ == record_.size);
@@ -307,12 +321,23 @@ void OutgoingFile::start_new_epoch(std::uint32_t index) {
 }
 
 bool OutgoingFile::can_open_stream() const {
-  return phase_ == Phase::Sending && unsent_segment_count_ > 0 && streams_.size() < kMaxOpenStreams;
+  return phase_ == Phase::Sending && unsent_segment_count_ > 0 && streams_.size() < kMaxOpenStreams && !is_held();
+}
+
+void OutgoingFile::start_probes(std::size_t count, TimePoint now) {
+  for (; count > 0 && next_probe_index_ < segments_.size() && streams_.size() < kMaxOpenStreams; ++next_probe_index_) {
+    if (segments_[next_probe_index_].state != SegmentState::Unsent) continue;
+    open_stream(next_probe_index_).start_probe(now);
+    --count;
+  }
 }
 
 OutgoingStream& OutgoingFile::open_next_stream() {
   while (segments_[first_unsent_index_].state != SegmentState::Unsent) ++first_unsent_index_;
-  const std::uint32_t index = first_unsent_index_;
+  return open_stream(first_unsent_index_);
+}
+
+OutgoingStream& OutgoingFile::open_stream(std::uint32_t index) {
   set_segment_state(index, SegmentState::Open);
   StreamHeader header{.key = {record_.key, record_.manifest_hash},
                       .source_id = context_.source.id,

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "base/core/backoff.hpp"
 #include "mesh/forwarding/flow_source.hpp"
@@ -54,6 +55,8 @@ class OutgoingFile {
   [[nodiscard]] std::uint64_t get_manifest_memory_bytes() const { return 3 * encoded_manifest_.size(); }
   /// True until a resumed file knows its progress, and during a cancellation.
   [[nodiscard]] bool is_awaiting_ground() const { return phase_ != Phase::Sending; }
+  /// True while a segment waits on the ground in a full queue. The file then opens no further stream.
+  [[nodiscard]] bool is_held() const { return !held_segment_indices_.empty(); }
   [[nodiscard]] bool has_unsent_data() const;
   /// Includes queued repairs.
   [[nodiscard]] std::uint64_t get_unsent_bytes() const;
@@ -107,6 +110,9 @@ class OutgoingFile {
   void start_new_epoch(std::uint32_t index);
   [[nodiscard]] bool can_open_stream() const;
   OutgoingStream& open_next_stream();
+  OutgoingStream& open_stream(std::uint32_t index);
+  /// Asks about up to `count` further unsent segments.
+  void start_probes(std::size_t count, TimePoint now);
   OutgoingStream* find_stream(StreamReference reference);
   /// Ends the probing phase if it can, and makes the queue start with a batch that is still needed.
   void advance_queue(TimePoint now);
@@ -128,6 +134,8 @@ class OutgoingFile {
   std::uint64_t stored_bytes_ = 0;
   BatchQueue queue_;
   std::map<std::uint32_t, OutgoingStream> streams_;  ///< By segment index.
+  std::set<std::uint32_t> held_segment_indices_;  ///< Of the streams whose last report had is_queue_full.
+  std::uint32_t next_probe_index_ = 0;
 
   GroundAddress file_query_address_;
   OptionalTime file_query_time_;

@@ -109,6 +109,7 @@ void OutgoingStream::record_dropped(const QueuedBatch& dropped, TimePoint now) {
 
 GroundAddress OutgoingStream::write_query(status_format::StreamQuery& query, TimePoint now) {
   query.set_stream_id(source_->stream_id);
+  query.set_is_urgent(is_urgent_ && !is_express_);
   query.set_needs_original_masks(context_.coding->needs_original_masks());
   const GroundAddress destination = is_probing() ? probed_addresses_[probe_index_++] : destination_;
   if (probe_index_ < probed_addresses_.size()) return destination;

@@ -24,8 +24,8 @@ constexpr std::size_t kMaxQueryingFiles = 256;
 constexpr std::size_t kMinQueryingFilesPerFlow = 32;
 /// Asking about a smaller file after a restart would cost about as much as sending it again.
 constexpr std::uint64_t kMinResumedFileBytes = 4096;
-/// For this long after a deferral, a file is queried before it is sent, because its store may be the failed one.
-constexpr Duration kStoreOutageDuration = 10s;
+/// For this long after a deferral or a hold, a file is queried before it is sent, because it may have the same store.
+constexpr Duration kAdmissionQueryDuration = 10s;
 /// An upload has no sequence in the spool yet, and is newer than every file that has.
 constexpr std::int64_t kFirstUploadSequence = std::int64_t{1} << 62;
 constexpr const char* kReplacedReason = "an intact copy has replaced it";
@@ -392,6 +392,7 @@ class SpoolSender final : public Sender, private TransferListener {
     const bool is_paused = transfer.record.status.is_paused || dependencies_.is_blocked(transfer);
     if (transfer.file) {
       if (is_paused) transfer.file->discard_buffers();
+      if (transfer.file->is_held()) get_admission_query_end_time(transfer) = now + kAdmissionQueryDuration;
       exchange_.update_query_time(transfer);
     }
     const std::size_t flow_index = find_or_add_flow(transfer.record.key.tenant);
@@ -416,7 +417,7 @@ class SpoolSender final : public Sender, private TransferListener {
     if (transfer.is_upload()) return close_upload(transfer.record.upload_id, now);
     set_phase(transfer, Deferred);
     deferrals_.add_transfer(transfer, now, store_index);
-    store_outage_end_ = now + kStoreOutageDuration;
+    get_admission_query_end_time(transfer) = now + kAdmissionQueryDuration;
     on_changed(transfer, now);
   }
 
@@ -527,6 +528,12 @@ class SpoolSender final : public Sender, private TransferListener {
     on_changed(transfer, now);
   }
 
+  /// A store has separate queues for small and large files, so a full one costs the other kind no round trip.
+  TimePoint& get_admission_query_end_time(const Transfer& transfer) {
+    const bool is_small = transfer.record.size <= context_.settings.express_file_bytes;
+    return is_small ? small_file_query_end_time_ : large_file_query_end_time_;
+  }
+
   void end_deferrals(TimePoint now) {
     while (const std::optional<DeferralQueue::Retry> retry = deferrals_.find_next_retry()) {
       if (retry->time > now) return;
@@ -559,7 +566,7 @@ class SpoolSender final : public Sender, private TransferListener {
     for (const auto& [transfer, symbol_count] : targets) {
       if (transfer->file) {
         reader_.read_ahead(*transfer, symbol_count);
-      } else if (now < store_outage_end_ && !transfer->is_queried && transfer->record.size >= kMinResumedFileBytes &&
+      } else if (now < get_admission_query_end_time(*transfer) && !transfer->is_queried && transfer->record.size >= kMinResumedFileBytes &&
                  flow.querying_sequences.size() < kMinQueryingFilesPerFlow) {
         set_phase(*transfer, AwaitingQuery);
         open_file(*transfer, Querying, now);
@@ -587,7 +594,8 @@ class SpoolSender final : public Sender, private TransferListener {
   std::size_t querying_file_count_ = 0;
   std::uint64_t taken_symbol_count_ = 0;
   DeferralQueue deferrals_;
-  TimePoint store_outage_end_ = TimePoint::min();
+  TimePoint small_file_query_end_time_ = TimePoint::min();
+  TimePoint large_file_query_end_time_ = TimePoint::min();
   MarkerDependencies dependencies_;
   std::map<std::uint64_t, std::unique_ptr<Transfer>> uploads_;    ///< By upload ID.
   std::map<std::uint64_t, UnacceptedUpload> unaccepted_uploads_;  ///< By upload ID, including closed uploads.
