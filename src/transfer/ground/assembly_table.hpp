@@ -22,7 +22,7 @@ class AssemblyTable {
     std::uint64_t serial_number = 0;  ///< Increases in the order of creation.
     TimePoint activity_time;
     bool is_queried = false;
-    bool is_urgent = false;
+    bool is_urgent = false;  ///< The scheduler has been told so.
     // The rest is maintained by the table.
     std::optional<Digest> file_digest;
     std::uint64_t counted_bytes = 0;
@@ -44,6 +44,7 @@ class AssemblyTable {
   void remove_entry(std::uint64_t stream_id);
   [[nodiscard]] std::vector<std::uint64_t> list_file_streams(const Digest& file_digest) const;
   [[nodiscard]] std::vector<std::shared_ptr<StreamAssembly>> list_decoded_streams() const;
+  [[nodiscard]] std::size_t get_stream_count() const { return entries_.size(); }
   [[nodiscard]] std::string get_scratch_path(const Entry& entry) const;
 
   /// Returns how many bytes of decoded segments fit the scratch disk, including those that are there.

@@ -14,8 +14,8 @@ constexpr std::uint64_t kDefaultStoreQueueBytes = 16ULL << 30;
 /// A tenant's queue for a store is full at this multiple of the free space. One queue can thus take most of the space,
 /// and still a new one finds some (the dynamic threshold of Choudhury and Hahne).
 constexpr std::uint64_t kQueueBytesPerFreeByte = 8;
-/// Exceeds the interval at which a source asks about a stream.
-constexpr Duration kOverflowDeferral = 5s;
+/// A source asks about a stream that it has sent at least this often.
+constexpr Duration kMaxSourceQueryInterval = 5s;
 
 ReceiverSettings resolve_defaults(ReceiverSettings settings, const DeliveryStore& store) {
   settings.max_store_queue_bytes =
@@ -180,9 +180,9 @@ class Receiver::Implementation final : public StoreListener {
     if (aborted_uploads_.contains(header.key)) return finish_stream(stream_id, {});
     if (scheduler_.is_store_failed(header.key.file) && !may_wait_for_failed_store(header))
       return drop_segment(*entry->assembly, TimePoint::max());
-    if (is_overflowing(header, now)) return drop_segment(*entry->assembly, now + kOverflowDeferral);
+    if (is_overflowing(header, now)) return drop_segment(*entry->assembly, now + kMaxSourceQueryInterval);
     scheduler_.add_segment(entry->assembly, assemblies_.get_scratch_path(*entry), entry->counted_bytes,
-                           {get_weight(header.key.file.tenant), is_large(header.segmentation.file_size), entry->is_urgent}, now);
+                           get_weight(header.key.file.tenant), is_large(header.segmentation.file_size), now);
   }
 
   [[nodiscard]] bool is_large(std::uint64_t file_size) const { return file_size > settings_.max_small_file_bytes; }
@@ -218,13 +218,20 @@ class Receiver::Implementation final : public StoreListener {
   /// they ignore is_queue_full.
   [[nodiscard]] bool is_overflowing(const StreamHeader& header, TimePoint now) const {
     return counters_.store_backlog_bytes > assemblies_.get_queue_capacity() + scheduler_.get_running_bytes() +
-                                               settings_.max_store_backlog_bytes / 8 * 7 &&
+                                               settings_.max_store_backlog_bytes / 4 * 3 &&
            !scheduler_.get_slow_stores().is_node_suspected() && !scheduler_.get_monitor().is_total_outage() &&
            store_.get_content_store_count() > 1 && is_queue_full(header.key.file, header.segmentation.file_size, now);
   }
 
   [[nodiscard]] bool has_large_backlog() const {
     return counters_.store_backlog_bytes > settings_.max_store_backlog_bytes + scheduler_.get_exempt_backlog_bytes();
+  }
+
+  /// Returns how seldom the sources should ask, so that the cost of an outage does not grow with the waiting files.
+  [[nodiscard]] Duration get_outage_query_interval() const {
+    if (!counters_.is_store_down || !scheduler_.get_monitor().is_total_outage()) return {};
+    const Duration interval = 5ms * static_cast<int>(assemblies_.get_stream_count());
+    return interval > kMaxSourceQueryInterval ? interval : Duration();
   }
 
   /// A receipt from a store that has since been restored or replaced would make its source delete the only copy.
@@ -291,9 +298,11 @@ class Receiver::Implementation final : public StoreListener {
     } else if (AssemblyTable::Entry* entry = assemblies_.find_entry(query.stream_id())) {
       entry->activity_time = now;
       entry->is_queried = true;
-      entry->is_urgent = query.is_urgent();
       if (entry->assembly->is_decoded()) {
+        // A report would restore the source's usual interval.
+        if (get_outage_query_interval() > Duration()) return outbox_.add_store_notice(source);
         const StreamHeader& header = *entry->assembly->get_header();
+        if (query.is_urgent() && !std::exchange(entry->is_urgent, true)) scheduler_.mark_urgent(*entry->assembly);
         report.set_state(status_format::DECODED);
         report.set_is_queue_full(is_queue_full(header.key.file, header.segmentation.file_size, now));
       } else {
@@ -394,6 +403,7 @@ void Receiver::poll(TimePoint now) {
 
 std::optional<GroundReply> Receiver::poll_reply() {
   implementation_->discard_outdated_receipts();
+  implementation_->outbox_.set_receipt_delay(implementation_->get_outage_query_interval());
   return implementation_->outbox_.poll_reply();
 }
 

@@ -38,6 +38,8 @@ class ReplyOutbox {
   /// Sends a reply even if it has no report, so that `source` learns whether the store is down.
   void add_store_notice(NodeId source);
 
+  /// Makes the sources ask for no receipt for `duration`. The node sends each unasked once it exists.
+  void set_receipt_delay(Duration duration) { receipt_delay_ = duration; }
   /// Sets the time for the following calls.
   void advance_time(TimePoint now) { now_ = now; }
   std::optional<GroundReply> poll_reply();
@@ -70,6 +72,7 @@ class ReplyOutbox {
   const Credentials& credentials_;
   ReceiverCounters& counters_;
   TimePoint now_;
+  Duration receipt_delay_{};
   std::map<NodeId, Source> sources_;         ///< One entry for each satellite of the fleet.
   std::map<std::uint64_t, Uplink> uplinks_;  ///< By ID. Only those that are busy.
 };

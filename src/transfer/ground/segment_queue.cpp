@@ -27,6 +27,17 @@ void SegmentQueue::add_ready_task(SegmentTask task) {
   queue.ready_tasks.emplace(task.deadline, std::move(task));
 }
 
+void SegmentQueue::mark_urgent(const StreamAssembly& assembly, const std::string& tenant) {
+  const auto queue = tenants_.find(tenant);
+  if (queue == tenants_.end()) return;
+  auto& tasks = queue->second.ready_tasks;
+  const auto position = std::ranges::find(tasks, &assembly, [](const auto& entry) { return entry.second.assembly.lock().get(); });
+  if (position == tasks.end()) return;
+  auto node = tasks.extract(position);
+  node.key() = node.mapped().deadline = TimePoint::min();
+  tasks.insert(std::move(node));
+}
+
 OptionalTime SegmentQueue::get_start_time() const {
   const bool is_reserved = regular_job_count_ == limits_.job_count;
   if (is_reserved && reserved_job_count_ == limits_.reserved_job_count) return std::nullopt;

@@ -63,6 +63,8 @@ class SegmentQueue {
 
   /// The task starts no earlier than `retry_time`.
   void add_task(SegmentTask task, OptionalTime retry_time = std::nullopt);
+  /// Moves the ready task of `assembly`, if there is one, before the tenant's tasks that are not urgent.
+  void mark_urgent(const StreamAssembly& assembly, const std::string& tenant);
   /// Returns the earliest time at which a job can start.
   [[nodiscard]] OptionalTime get_start_time() const;
   /// Removes and returns the tasks of the next job, which may be none. Requires that `now` has reached get_start_time().

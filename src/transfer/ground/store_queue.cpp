@@ -10,10 +10,10 @@ constexpr Duration kDelayLifetime = 10s;
 
 }  // namespace
 
-StoreQueue::StoreQueue(const StoreJobLimits& limits)
+StoreQueue::StoreQueue(const StoreJobLimits& limits, std::uint64_t seed)
     : queues_{SegmentQueue(limits.whole_files), SegmentQueue({limits.segment_job_count}),
               SegmentQueue({limits.segment_job_count})},
-      window_(limits.segment_job_count) {}
+      window_(limits.segment_job_count, seed) {}
 
 SegmentQueue& StoreQueue::get_queue(SegmentClass segment_class) {
   return queues_[static_cast<std::size_t>(segment_class)];

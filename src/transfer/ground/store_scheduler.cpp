@@ -29,9 +29,9 @@ constexpr Duration kMinQueueDelay = 1s;
 constexpr Duration kSlowStoreCheckInterval = 500ms;
 
 /// A tenant's shorter files go first, as at their source, but no segment is overtaken for more than a minute.
-TimePoint compute_deadline(std::uint64_t file_size, bool is_urgent, TimePoint now) {
+TimePoint compute_deadline(std::uint64_t file_size, TimePoint now) {
   constexpr Rate kFileRate = Rate::from_bytes_per_second(50'000'000);
-  return is_urgent ? now - 24h : now + std::min<Duration>(file_size / kFileRate, 1min);
+  return now + std::min<Duration>(file_size / kFileRate, 1min);
 }
 
 Error make_closure_error() { return {ErrorCode::Unavailable, "a store was closed before the receipt was signed"}; }
@@ -53,6 +53,7 @@ StoreScheduler::StoreScheduler(ReleaseProtocol protocol, DeliveryStore& store, E
       listener_(listener),
       counters_(counters),
       random_(seed),
+      window_seed_(derive_seed(seed, 1)),
       monitor_(store, executor, counters, std::bind_front(&StoreScheduler::handle_store_change, this)),
       slow_stores_(store.get_content_store_count()) {
   queues_.reserve(store.get_store_count());
@@ -64,25 +65,32 @@ StoreScheduler::StoreScheduler(ReleaseProtocol protocol, DeliveryStore& store, E
 }
 
 void StoreScheduler::add_segment(const std::shared_ptr<const StreamAssembly>& assembly, std::string scratch_path,
-                                 std::uint64_t backlog_bytes, SegmentPriority priority, TimePoint now) {
+                                 std::uint64_t backlog_bytes, double tenant_weight, bool is_large, TimePoint now) {
   const StreamHeader& header = *assembly->get_header();
   const SegmentClass small_class = header.segmentation.get_segment_count() == 1 ? SegmentClass::SingleSegment : SegmentClass::SmallFile;
-  find_or_add_queue(header.key.file)
-      .add_task({.assembly = assembly,
+  StoreQueue& queue = find_or_add_queue(header.key.file);
+  if (is_large) queue.record_large_segment(truncate_digest(header.get_staging_key().manifest_hash), header.segment_index);
+  queue.add_task({.assembly = assembly,
                  .tenant = header.key.file.tenant,
                  .scratch_path = std::move(scratch_path),
                  .backlog_bytes = backlog_bytes,
-                 .segment_class = priority.is_large ? SegmentClass::LargeFile : small_class,
-                 .weight = priority.weight,
+                 .segment_class = is_large ? SegmentClass::LargeFile : small_class,
+                 .weight = tenant_weight,
                  .decode_time = now,
-                 .deadline = compute_deadline(header.segmentation.file_size, priority.is_urgent, now)});
+                 .deadline = compute_deadline(header.segmentation.file_size, now)});
   task_backlog_bytes_ += backlog_bytes;
   slow_store_check_time_ = slow_store_check_time_.value_or(now + kSlowStoreCheckInterval);
 }
 
+void StoreScheduler::mark_urgent(const StreamAssembly& assembly) {
+  const FileKey& file = assembly.get_header()->key.file;
+  for (auto& [content_store_index, queue] : queues_[store_.get_store_index(file)].segments)
+    queue.mark_urgent(assembly, file.tenant);
+}
+
 StoreQueue& StoreScheduler::find_or_add_queue(const FileKey& file) {
   StoreQueues& queues = queues_[store_.get_store_index(file)];
-  return queues.segments.try_emplace(store_.find_content_store_index(file), queues.limits).first->second;
+  return queues.segments.try_emplace(store_.find_content_store_index(file), queues.limits, window_seed_).first->second;
 }
 
 std::uint64_t StoreScheduler::get_delayed_bytes(const FileKey& file, bool is_large, TimePoint now) const {

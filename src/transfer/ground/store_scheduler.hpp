@@ -27,12 +27,6 @@ class StoreListener {
   virtual void on_query_finished(const StoreQuery& query, const Result<FileProgress>& result, TimePoint now) = 0;
 };
 
-struct SegmentPriority {
-  double weight = 1;  ///< Of the tenant.
-  bool is_large = false;
-  bool is_urgent = false;
-};
-
 class StoreScheduler {
  public:
   StoreScheduler(ReleaseProtocol protocol, DeliveryStore& store, Executor& executor, StoreListener& listener,
@@ -40,7 +34,9 @@ class StoreScheduler {
 
   /// The scheduler drops a queued segment once no other owner holds `assembly`. A running job is such an owner.
   void add_segment(const std::shared_ptr<const StreamAssembly>& assembly, std::string scratch_path,
-                   std::uint64_t backlog_bytes, SegmentPriority priority, TimePoint now);
+                   std::uint64_t backlog_bytes, double tenant_weight, bool is_large, TimePoint now);
+  /// Lets a queued segment overtake the other large ones of its tenant.
+  void mark_urgent(const StreamAssembly& assembly);
   void add_query(StoreQuery query);
   /// True from on_store_failed() until a probe succeeds. Only queries start for the store of `key` then.
   [[nodiscard]] bool is_store_failed(const FileKey& key) const {
@@ -131,6 +127,7 @@ class StoreScheduler {
   StoreListener& listener_;
   ReceiverCounters& counters_;
   Random random_;
+  std::uint64_t window_seed_;
   StoreMonitor monitor_;
   WriteTimer write_timer_;
   SlowStoreDetector slow_stores_;

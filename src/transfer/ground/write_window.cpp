@@ -7,28 +7,37 @@
 namespace crossflow {
 namespace {
 
-constexpr double kMinSize = 1.0 / 16;
+/// The nodes that share a file keep about this many of its writes running, so that their pauses seldom idle the store.
+constexpr double kMinTotalSize = 3;
 /// Added in each round, so that the windows of all nodes converge to one size.
 constexpr double kSizeIncrement = 0.04;
 constexpr Duration kMaxPause = 3s;
 /// After this long without a write, a small window says nothing about the store any more.
 constexpr Duration kIdleTimeout = 5s;
-/// A latency that stays above the target for this long, while all nodes reduce their windows, is the store's own.
-constexpr Duration kMaxExcessDuration = 10s;
-
-Duration compute_target(Duration unloaded_latency) { return unloaded_latency * 3 / 2 + 250ms; }
+/// After this many rounds above the target, each round at least halves the window. If the load causes the latency, all
+/// nodes do so, and the latency falls.
+constexpr int kToleratedRoundCount = 3;
+/// A latency that is still above the target after this many rounds at the minimum size may be the store's own.
+constexpr int kMaxMinSizeRoundCount = 4;
+constexpr std::size_t kMaxTrackedFileCount = 256;
 
 }  // namespace
 
+void WriteWindow::record_segment(std::uint64_t file_hash, std::uint32_t segment_index) {
+  if (last_segment_indices_.size() == kMaxTrackedFileCount) last_segment_indices_.clear();
+  const auto [position, is_new] = last_segment_indices_.try_emplace(file_hash, segment_index);
+  if (is_new || segment_index <= position->second) return;
+  writer_count_ += (segment_index - std::exchange(position->second, segment_index) - writer_count_) / 4;
+}
+
 OptionalTime WriteWindow::get_start_time() const {
-  const bool is_full = static_cast<double>(running_count_) >= std::max(1.0, std::floor(std::min(size_, max_size_)));
-  return is_full ? OptionalTime() : pause_end_time_;
+  return static_cast<double>(running_count_) >= std::max(1.0, std::floor(size_)) ? OptionalTime() : pause_end_time_;
 }
 
 void WriteWindow::start_write(TimePoint now) {
   if (running_count_ == 0 && now > pause_end_time_ + kIdleTimeout) {
     size_ = std::max(size_, kInitialSize);
-    excess_start_time_.reset();
+    excess_round_count_ = min_size_round_count_ = 0;
   }
   round_max_running_count_ = std::max(round_max_running_count_, ++running_count_);
 }
@@ -37,31 +46,38 @@ void WriteWindow::finish_write(TimePoint start_time, std::optional<Duration> lat
   --running_count_;
   pause_end_time_ = now;
   if (!latency) return;
-  update_target(*latency, now);
   round_min_latency_ = std::min(round_min_latency_, *latency);
   if (start_time >= round_start_time_) {
-    const double ratio =
-        to_seconds(target_latency_) / to_seconds(std::max<Duration>(std::exchange(round_min_latency_, Duration::max()), 1ms));
-    // Only the part of the window that was used has been tested.
-    const double used_size = std::min(size_, static_cast<double>(std::exchange(round_max_running_count_, running_count_)));
-    const double new_size = used_size * std::clamp(ratio, 0.5, 2.0) + kSizeIncrement;
-    size_ = std::clamp(ratio >= 1 ? std::max(size_, used_size >= 1 ? std::ceil(new_size) : new_size) : new_size,
-                       kMinSize, max_size_);
+    finish_round(std::max<Duration>(std::exchange(round_min_latency_, Duration::max()), 1ms));
     round_start_time_ = now;
   }
-  if (size_ < 1) pause_end_time_ += std::min(kMaxPause, from_seconds(to_seconds(now - start_time) * (1 / size_ - 1)));
+  if (size_ >= 1) return;
+  // Nodes with equal pauses would stay synchronized.
+  const double pause_s = std::min(to_seconds(kMaxPause), to_seconds(now - start_time) * (1 / size_ - 1));
+  pause_end_time_ += from_seconds(pause_s * (0.5 + random_.draw_fraction()));
 }
 
-void WriteWindow::update_target(Duration latency, TimePoint now) {
-  target_latency_ = std::min(target_latency_, compute_target(latency));
-  if (latency <= target_latency_) return excess_start_time_.reset();
-  excess_min_latency_ = excess_start_time_ ? std::min(excess_min_latency_, latency) : latency;
-  excess_start_time_ = excess_start_time_.value_or(now);
-  if (now < *excess_start_time_ + kMaxExcessDuration) return;
-  // A small excess can be due to another node's higher target. Exceeding that one would make all targets grow in turn.
-  target_latency_ =
-      excess_min_latency_ > 3 * target_latency_ ? compute_target(excess_min_latency_) : excess_min_latency_ * 11 / 10;
-  excess_start_time_.reset();
+void WriteWindow::finish_round(Duration latency) {
+  const double ratio = std::clamp(to_seconds(target_latency_) / to_seconds(latency), 0.25, 2.0);
+  // Only the part of the window that was used has been tested.
+  const double used_size = std::min(size_, static_cast<double>(std::exchange(round_max_running_count_, running_count_)));
+  const double new_size = used_size * ratio + kSizeIncrement;
+  if (ratio >= 1) {
+    excess_round_count_ = min_size_round_count_ = 0;
+    target_latency_ = std::clamp(latency * 3 / 2, kCommonTarget, target_latency_);
+    size_ = std::clamp(used_size >= 1 ? std::ceil(new_size) : new_size, size_, max_size_);
+    return;
+  }
+  // A node that kept a higher target would starve the others, until they had raised theirs above it.
+  target_latency_ = std::max(kCommonTarget, target_latency_ / 2);
+  const double min_size = std::min(1.0, kMinTotalSize / writer_count_);
+  if (size_ <= min_size && ++min_size_round_count_ == kMaxMinSizeRoundCount) {
+    target_latency_ = latency * 3 / 2;
+    excess_round_count_ = min_size_round_count_ = 0;
+    return;
+  }
+  const bool is_tolerated = ++excess_round_count_ <= kToleratedRoundCount;
+  size_ = std::max(min_size, is_tolerated ? std::min(size_, new_size) : used_size * std::min(ratio, 0.5));
 }
 
 }  // namespace crossflow

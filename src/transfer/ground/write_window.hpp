@@ -2,17 +2,22 @@
 #pragma once
 
 #include <cstddef>
+#include <map>
 
+#include "base/core/random.hpp"
 #include "base/core/time.hpp"
 
 namespace crossflow {
 
-/// Concurrent writes beyond those that saturate a store only delay its small requests. All ground nodes see that delay,
-/// so each scales its window by the ratio of a target to its latency, and they need no messages. A window below one
+/// Concurrent writes beyond those that saturate a store only delay its small files. All ground nodes see that delay, so
+/// each scales its window by the ratio of a common target to its latency, and they need no messages. A window below one
 /// inserts pauses between writes, because one write from each of many nodes is already too much.
 class WriteWindow {
  public:
-  explicit WriteWindow(std::size_t max_size) : max_size_(static_cast<double>(max_size)) {}
+  WriteWindow(std::size_t max_size, std::uint64_t seed) : max_size_(static_cast<double>(max_size)), random_(seed) {}
+
+  /// Call it for each arriving segment. The gaps between a file's indices show how many nodes share its writes.
+  void record_segment(std::uint64_t file_hash, std::uint32_t segment_index);
 
   /// Returns the earliest time at which a write may start, or nullopt while the window is full.
   [[nodiscard]] OptionalTime get_start_time() const;
@@ -22,22 +27,27 @@ class WriteWindow {
 
  private:
   static constexpr double kInitialSize = 4;
+  static constexpr Duration kCommonTarget = 400ms;
 
-  void update_target(Duration latency, TimePoint now);
+  void finish_round(Duration latency);
 
   double max_size_;
+  Random random_;
   double size_ = kInitialSize;
   std::size_t running_count_ = 0;
   TimePoint pause_end_time_ = TimePoint::min();
-  Duration target_latency_ = Duration::max();
+  /// Higher than kCommonTarget only as long as the latency does not grow with the window.
+  Duration target_latency_ = kCommonTarget;
+
+  std::map<std::uint64_t, std::uint32_t> last_segment_indices_;  ///< By file hash.
+  double writer_count_ = 1;                                      ///< The mean gap between those indices.
 
   /// The size changes once in a round, which ends with the first write that has started within it.
   TimePoint round_start_time_ = TimePoint::min();
   Duration round_min_latency_ = Duration::max();
   std::size_t round_max_running_count_ = 0;
-
-  OptionalTime excess_start_time_;  ///< Since then, every latency has exceeded the target.
-  Duration excess_min_latency_{};
+  int excess_round_count_ = 0;    ///< The consecutive rounds whose latency has exceeded the target.
+  int min_size_round_count_ = 0;  ///< Those of them that have had the minimum size.
 };
 
 }  // namespace crossflow
