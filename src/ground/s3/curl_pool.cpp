@@ -133,7 +133,9 @@ class CurlTransfer {
     const curl_off_t byte_count = received_bytes + sent_bytes;
     if (std::exchange(transfer.moved_bytes_, byte_count) != byte_count) transfer.progress_time_ = now;
     const std::chrono::seconds extension(byte_count / kMinBytesPerSecond);
-    return now > std::min(transfer.progress_time_, transfer.start_time_ + extension) + transfer.request_.stall_timeout ? 1 : 0;
+    return now > std::min(transfer.progress_time_, transfer.start_time_ + extension) + transfer.request_.stall_timeout
+               ? 1
+               : 0;
   }
 
   std::string get_header(const char* name) {

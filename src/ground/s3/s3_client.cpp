@@ -160,7 +160,8 @@ std::vector<Result<S3Response>> S3Client::send_requests(std::span<const S3Reques
     std::vector<CurlRequest> signed_requests;
     const auto expected_duration = std::chrono::ceil<std::chrono::seconds>(3 * get_peak_latency());
     for (const std::size_t index : pending_indices) {
-      std::chrono::seconds& timeout = signed_requests.emplace_back(make_signed_request(requests[index], *credentials)).stall_timeout;
+      std::chrono::seconds& timeout =
+          signed_requests.emplace_back(make_signed_request(requests[index], *credentials)).stall_timeout;
       if (try_count == 1) timeout = std::min(timeout, std::max(requests[index].first_stall_timeout, expected_duration));
     }
     std::vector<Result<CurlResponse>> replies = pool_.perform_requests(signed_requests);

@@ -172,8 +172,7 @@ void AssemblyTable::select_decoded_spills(std::vector<Spill>& spills) {
 
 void AssemblyTable::start_scratch_job() {
   earliest_scratch_job_time_.reset();
-  auto job = std::make_shared<ScratchJob>(
-      ScratchJob{!is_directory_ready_, std::exchange(obsolete_paths_, {})});
+  auto job = std::make_shared<ScratchJob>(ScratchJob{!is_directory_ready_, std::exchange(obsolete_paths_, {})});
   select_incomplete_spills(job->spills);
   select_decoded_spills(job->spills);
   job->is_queue_full = needs_decoded_spill() && std::ranges::none_of(job->spills, &Spill::is_decoded);
@@ -224,7 +223,8 @@ void AssemblyTable::finish_scratch_job(ScratchJob job, const Result<>& result, T
     if (spill.is_decoded) counters_.store_queue_bytes += entry->counted_bytes;
   }
   // The other half of the free space is for incomplete segments, and for whatever shares the volume.
-  queue_capacity_ = std::min(*settings_.max_store_queue_bytes, (counters_.store_queue_bytes + *job.available_bytes) / 2);
+  queue_capacity_ =
+      std::min(*settings_.max_store_queue_bytes, (counters_.store_queue_bytes + *job.available_bytes) / 2);
 }
 
 void AssemblyTable::drop_excess_entries() {

@@ -48,7 +48,9 @@ class AssemblyTable {
   [[nodiscard]] std::string get_scratch_path(const Entry& entry) const;
 
   /// Returns how many bytes of decoded segments fit the scratch disk, including those that are there.
-  [[nodiscard]] std::uint64_t get_queue_capacity() const { return has_scratch_error_ ? std::min(queue_capacity_, counters_.store_queue_bytes) : queue_capacity_; }
+  [[nodiscard]] std::uint64_t get_queue_capacity() const {
+    return has_scratch_error_ ? std::min(queue_capacity_, counters_.store_queue_bytes) : queue_capacity_;
+  }
   /// Returns the memory of the decoded segments that are in no store job.
   [[nodiscard]] std::uint64_t get_waiting_memory_bytes() const;
   /// `byte_count` is that of the segments in store jobs.
@@ -70,7 +72,7 @@ class AssemblyTable {
     bool resets_directory = false;
     std::vector<std::string> removed_paths;
     std::vector<Spill> spills;
-    bool is_queue_full = false;  ///< A decoded segment had to be spilled, but none could be.
+    bool is_queue_full = false;                    ///< A decoded segment had to be spilled, but none could be.
     std::optional<std::uint64_t> available_bytes;  ///< Of the volume, after the job.
   };
 

@@ -57,7 +57,9 @@ class FinishedStreams {
   }
   /// Defers the file of a dropped stream until `expiry_time` or end_deferrals().
   void defer_file(std::uint64_t stream_id, std::size_t store_index, TimePoint expiry_time) {
-    add_record(stream_id, {.state = status_format::DECODED, .expiry_time = expiry_time, .store_index = store_index, .defers_file = true});
+    add_record(
+        stream_id,
+        {.state = status_format::DECODED, .expiry_time = expiry_time, .store_index = store_index, .defers_file = true});
   }
   void end_deferrals(std::size_t store_index, TimePoint now) {
     for (auto& [stream_id, record] : records_) {
@@ -248,7 +250,8 @@ class Receiver::Implementation final : public StoreListener {
   /// Frees a decoded segment that its store cannot take, and defers its file until `expiry_time` at the latest.
   void drop_segment(const StreamAssembly& assembly, TimePoint expiry_time) {
     ++counters_.deferred_segments;
-    finished_.defer_file(assembly.get_stream_id(), store_.get_store_index(assembly.get_header()->key.file), expiry_time);
+    finished_.defer_file(assembly.get_stream_id(), store_.get_store_index(assembly.get_header()->key.file),
+                         expiry_time);
     assemblies_.remove_entry(assembly.get_stream_id());
   }
 

@@ -32,11 +32,11 @@ struct ReceiverSettings {
   /// is_backlogged() is true while more bytes than this wait in memory for the delivery stores.
   std::uint64_t max_store_backlog_bytes = 256 << 20;
   /// Decoded segments beyond half of that wait in the scratch directory, up to this size and half of the volume's free
-  /// space. nullopt selects 16 GiB with several stores. With one it selects 0, since there is no other store to protect,
-  /// and withheld credit lets the bargaining divide the store (journal/slow-stores.md).
+  /// space. nullopt selects 16 GiB with several stores. With one it selects 0, since there is no other store to
+  /// protect, and withheld credit lets the bargaining divide the store (journal/slow-stores.md).
   std::optional<std::uint64_t> max_store_queue_bytes;
   std::uint64_t max_small_file_bytes = 10'000'000;  ///< Such files never wait for the writes of larger ones.
-  std::vector<std::string> store_names;  ///< For add_faults().
+  std::vector<std::string> store_names;             ///< For add_faults().
   WallClock wall_clock;
   const ContentHandler* content_handler = &get_default_content_handler();
 };

@@ -136,7 +136,8 @@ GroundReply ReplyOutbox::send_next_reply(Uplink& uplink) {
   message.set_ground_node(credentials_.get_identity().id);
   message.set_is_store_down(counters_.is_store_down);
   const std::size_t backlog_bytes = source.receipts.size() * kReceiptEntryBytes * (uplink.waiting_sources.size() + 1);
-  message.set_receipt_backlog_seconds(static_cast<std::uint32_t>(std::max(receipt_delay_, get_send_duration(share, backlog_bytes)) / 1s));
+  message.set_receipt_backlog_seconds(
+      static_cast<std::uint32_t>(std::max(receipt_delay_, get_send_duration(share, backlog_bytes)) / 1s));
 
   GroundReply reply{*source.route, encode_protobuf(message)};
   constexpr std::size_t kFramingBytesPerReply = 16;

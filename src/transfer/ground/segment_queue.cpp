@@ -31,7 +31,8 @@ void SegmentQueue::mark_urgent(const StreamAssembly& assembly, const std::string
   const auto queue = tenants_.find(tenant);
   if (queue == tenants_.end()) return;
   auto& tasks = queue->second.ready_tasks;
-  const auto position = std::ranges::find(tasks, &assembly, [](const auto& entry) { return entry.second.assembly.lock().get(); });
+  const auto position =
+      std::ranges::find(tasks, &assembly, [](const auto& entry) { return entry.second.assembly.lock().get(); });
   if (position == tasks.end()) return;
   auto node = tasks.extract(position);
   node.key() = node.mapped().deadline = TimePoint::min();
@@ -47,8 +48,8 @@ OptionalTime SegmentQueue::get_start_time() const {
 }
 
 auto SegmentQueue::find_next_tenant(bool is_reserved) const -> Schedule::const_iterator {
-  return std::ranges::find_if(schedule_,
-                              [&](const auto& entry) { return !is_reserved || tenants_.at(entry.second).job_count == 0; });
+  return std::ranges::find_if(
+      schedule_, [&](const auto& entry) { return !is_reserved || tenants_.at(entry.second).job_count == 0; });
 }
 
 SegmentQueue::Job SegmentQueue::start_job(TimePoint now) {

@@ -67,7 +67,8 @@ class SegmentQueue {
   void mark_urgent(const StreamAssembly& assembly, const std::string& tenant);
   /// Returns the earliest time at which a job can start.
   [[nodiscard]] OptionalTime get_start_time() const;
-  /// Removes and returns the tasks of the next job, which may be none. Requires that `now` has reached get_start_time().
+  /// Removes and returns the tasks of the next job, which may be none. Requires that `now` has reached
+  /// get_start_time().
   Job start_job(TimePoint now);
   void finish_job(const Job& job);
   /// While the store fails, jobs start at a fixed interval, so an outage costs nothing for each waiting task.

@@ -22,10 +22,11 @@ void SlowStoreDetector::add_faults(const std::vector<std::string>& store_names,
   if (slow_indices_.empty()) return;
   const std::string symptom = fmt::format("segments wait over {} s", kSlowDelay / 1s);
   if (is_node_suspected_) {
-    faults.push_back({"slow storage",
-                      fmt::format("{} for {}. If other ground nodes do not report this, check this node's CPU, disk and "
-                                  "network; otherwise the storage is too slow for the load",
-                                  symptom, store_count_ == 1 ? store_names.at(0) : "most stores")});
+    faults.push_back(
+        {"slow storage",
+         fmt::format("{} for {}. If other ground nodes do not report this, check this node's CPU, disk and "
+                     "network; otherwise the storage is too slow for the load",
+                     symptom, store_count_ == 1 ? store_names.at(0) : "most stores")});
     return;
   }
   for (const std::size_t index : slow_indices_) {

@@ -165,9 +165,7 @@ OptionalTime StoreMonitor::get_wake_time() const {
   return wake_time;
 }
 
-bool StoreMonitor::is_total_outage() const {
-  return std::ranges::all_of(states_, has_failed_probe, &State::health);
-}
+bool StoreMonitor::is_total_outage() const { return std::ranges::all_of(states_, has_failed_probe, &State::health); }
 
 std::optional<Error> StoreMonitor::find_hang(std::size_t store_index, TimePoint now) const {
   const State& state = states_[store_index];

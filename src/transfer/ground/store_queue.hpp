@@ -15,7 +15,7 @@ class StoreQueue {
     TimePoint start_time;
   };
   struct JobOutcome {
-    std::optional<Duration> latency;  ///< See WriteWindow::finish_write().
+    std::optional<Duration> latency;       ///< See WriteWindow::finish_write().
     std::optional<bool> has_store_failed;  ///< nullopt if the job has not called the store.
   };
 
@@ -25,7 +25,9 @@ class StoreQueue {
   /// See WriteWindow::record_segment().
   void record_large_segment(std::uint64_t file_hash, std::uint32_t index) { window_.record_segment(file_hash, index); }
   /// See SegmentQueue::mark_urgent(). Only large files need it.
-  void mark_urgent(const StreamAssembly& assembly, const std::string& tenant) { get_queue(SegmentClass::LargeFile).mark_urgent(assembly, tenant); }
+  void mark_urgent(const StreamAssembly& assembly, const std::string& tenant) {
+    get_queue(SegmentClass::LargeFile).mark_urgent(assembly, tenant);
+  }
   /// Without `may_overlap`, a class starts a job only if it has none.
   [[nodiscard]] OptionalTime get_start_time(bool may_overlap) const;
   /// Requires that `now` has reached get_start_time().

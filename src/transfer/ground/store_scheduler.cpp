@@ -67,17 +67,19 @@ StoreScheduler::StoreScheduler(ReleaseProtocol protocol, DeliveryStore& store, E
 void StoreScheduler::add_segment(const std::shared_ptr<const StreamAssembly>& assembly, std::string scratch_path,
                                  std::uint64_t backlog_bytes, double tenant_weight, bool is_large, TimePoint now) {
   const StreamHeader& header = *assembly->get_header();
-  const SegmentClass small_class = header.segmentation.get_segment_count() == 1 ? SegmentClass::SingleSegment : SegmentClass::SmallFile;
+  const SegmentClass small_class =
+      header.segmentation.get_segment_count() == 1 ? SegmentClass::SingleSegment : SegmentClass::SmallFile;
   StoreQueue& queue = find_or_add_queue(header.key.file);
-  if (is_large) queue.record_large_segment(truncate_digest(header.get_staging_key().manifest_hash), header.segment_index);
+  if (is_large)
+    queue.record_large_segment(truncate_digest(header.get_staging_key().manifest_hash), header.segment_index);
   queue.add_task({.assembly = assembly,
-                 .tenant = header.key.file.tenant,
-                 .scratch_path = std::move(scratch_path),
-                 .backlog_bytes = backlog_bytes,
-                 .segment_class = is_large ? SegmentClass::LargeFile : small_class,
-                 .weight = tenant_weight,
-                 .decode_time = now,
-                 .deadline = compute_deadline(header.segmentation.file_size, now)});
+                  .tenant = header.key.file.tenant,
+                  .scratch_path = std::move(scratch_path),
+                  .backlog_bytes = backlog_bytes,
+                  .segment_class = is_large ? SegmentClass::LargeFile : small_class,
+                  .weight = tenant_weight,
+                  .decode_time = now,
+                  .deadline = compute_deadline(header.segmentation.file_size, now)});
   task_backlog_bytes_ += backlog_bytes;
   slow_store_check_time_ = slow_store_check_time_.value_or(now + kSlowStoreCheckInterval);
 }
@@ -167,14 +169,14 @@ void StoreScheduler::handle_store_change(std::size_t store_index, TimePoint now)
   listener_.on_store_failed(store_index);
 }
 
-void StoreScheduler::start_segment_job(std::size_t store_index, StoreQueue& queue, TimePoint now,
-                                       WallTime wall_time) {
+void StoreScheduler::start_segment_job(std::size_t store_index, StoreQueue& queue, TimePoint now, WallTime wall_time) {
   auto job = std::make_shared<SegmentJob>(SegmentJob{queue.start_job(may_overlap_jobs(), now)});
   for (SegmentTask& task : std::exchange(job->tasks, {})) {
     auto assembly = task.assembly.lock();
     if (!assembly) {
       release_backlog_bytes(task);
-    } else if (StoreQueue& current_queue = find_or_add_queue(assembly->get_header()->key.file); &current_queue != &queue) {
+    } else if (StoreQueue& current_queue = find_or_add_queue(assembly->get_header()->key.file);
+               &current_queue != &queue) {
       current_queue.add_task(std::move(task), now + 1ms);
     } else {
       job->streams.push_back({std::move(assembly), task.scratch_path});
@@ -184,7 +186,8 @@ void StoreScheduler::start_segment_job(std::size_t store_index, StoreQueue& queu
   if (job->tasks.empty()) return queue.finish_job(*job, {}, now);
   running_bytes_ += job->byte_count;
   const FileKey& first_file = job->streams.front().assembly->get_header()->key.file;
-  job->write_class = make_write_class(store_.find_content_store_index(first_file).value_or(store_.get_content_store_count()), job->byte_count);
+  job->write_class = make_write_class(
+      store_.find_content_store_index(first_file).value_or(store_.get_content_store_count()), job->byte_count);
   write_timer_.start_write(job->write_class, now);
   monitor_.submit_call(
       store_index, now,
@@ -225,8 +228,10 @@ void StoreScheduler::run_segment_job(SegmentJob& job, WallTime wall_time) const 
 }
 
 StoreQueue::JobOutcome StoreScheduler::get_outcome(const SegmentJob& job, TimePoint now) {
-  const bool has_failed_probe = !std::ranges::all_of(job.probe_results, [](const auto& entry) { return entry.second.has_value(); });
-  StoreQueue::JobOutcome outcome{.has_store_failed = has_failed_probe && std::ranges::all_of(job.results, is_store_failure)};
+  const bool has_failed_probe =
+      !std::ranges::all_of(job.probe_results, [](const auto& entry) { return entry.second.has_value(); });
+  StoreQueue::JobOutcome outcome{.has_store_failed =
+                                     has_failed_probe && std::ranges::all_of(job.results, is_store_failure)};
   // A commit takes longer than a write, and the short last segment of a file takes less.
   const SegmentResult& result = job.results.front();
   const std::uint64_t byte_count = job.streams.front().assembly->get_layout().content.length;

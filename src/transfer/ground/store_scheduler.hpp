@@ -132,7 +132,7 @@ class StoreScheduler {
   WriteTimer write_timer_;
   SlowStoreDetector slow_stores_;
   OptionalTime slow_store_check_time_;  ///< nullopt while no segment waits.
-  std::vector<StoreQueues> queues_;  ///< By store index.
+  std::vector<StoreQueues> queues_;     ///< By store index.
   /// The latest segments that a working store has refused. They are retried outside the backlog, so the end of the
   /// refusal is detected without a retransmission.
   std::map<RetentionKey, std::shared_ptr<const StreamAssembly>> retained_segments_;

@@ -60,7 +60,8 @@ void WriteWindow::finish_write(TimePoint start_time, std::optional<Duration> lat
 void WriteWindow::finish_round(Duration latency) {
   const double ratio = std::clamp(to_seconds(target_latency_) / to_seconds(latency), 0.25, 2.0);
   // Only the part of the window that was used has been tested.
-  const double used_size = std::min(size_, static_cast<double>(std::exchange(round_max_running_count_, running_count_)));
+  const double used_size =
+      std::min(size_, static_cast<double>(std::exchange(round_max_running_count_, running_count_)));
   const double new_size = used_size * ratio + kSizeIncrement;
   if (ratio >= 1) {
     excess_round_count_ = min_size_round_count_ = 0;

@@ -8,8 +8,8 @@
 namespace crossflow {
 
 /// Retries the deferred files in rotation, at a rate that does not depend on their number. Each success lets several
-/// more files resume, so a rotation ends within a few round trips of its store's return. Each store, tenant and priority
-/// has its own rotation, so that a file never waits behind those that the ground may treat differently.
+/// more files resume, so a rotation ends within a few round trips of its store's return. Each store, tenant and
+/// priority has its own rotation, so that a file never waits behind those that the ground may treat differently.
 class DeferralQueue {
  public:
   struct Retry {

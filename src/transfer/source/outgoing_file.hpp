@@ -134,7 +134,7 @@ class OutgoingFile {
   std::uint64_t stored_bytes_ = 0;
   BatchQueue queue_;
   std::map<std::uint32_t, OutgoingStream> streams_;  ///< By segment index.
-  std::set<std::uint32_t> held_segment_indices_;  ///< Of the streams whose last report had is_queue_full.
+  std::set<std::uint32_t> held_segment_indices_;     ///< Of the streams whose last report had is_queue_full.
   std::uint32_t next_probe_index_ = 0;
 
   GroundAddress file_query_address_;

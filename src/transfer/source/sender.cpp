@@ -566,7 +566,8 @@ class SpoolSender final : public Sender, private TransferListener {
     for (const auto& [transfer, symbol_count] : targets) {
       if (transfer->file) {
         reader_.read_ahead(*transfer, symbol_count);
-      } else if (now < get_admission_query_end_time(*transfer) && !transfer->is_queried && transfer->record.size >= kMinResumedFileBytes &&
+      } else if (now < get_admission_query_end_time(*transfer) && !transfer->is_queried &&
+                 transfer->record.size >= kMinResumedFileBytes &&
                  flow.querying_sequences.size() < kMinQueryingFilesPerFlow) {
         set_phase(*transfer, AwaitingQuery);
         open_file(*transfer, Querying, now);

@@ -26,15 +26,15 @@ struct Transfer {
   /// Set only while the transfer is open, so that a long queue costs little memory. Jobs hold weak pointers to it.
   std::shared_ptr<OutgoingFile> file;
   TimePoint load_time;
-  bool is_queried = false;                         ///< It has been in the phase Querying.
-  TimePoint deferral_end_time = TimePoint::min();  ///< Of its latest deferral.
+  bool is_queried = false;                             ///< It has been in the phase Querying.
+  TimePoint deferral_end_time = TimePoint::min();      ///< Of its latest deferral.
   std::optional<std::uint32_t> deferring_store_index;  ///< Until the ground has answered a retry.
-  TransferPhase phase = TransferPhase::Idle;       ///< Only the sender changes it.
-  bool needs_ledger_query = false;                 ///< It was loaded as Failed, but the ground may have released it.
-  std::unique_ptr<Error> read_error;               ///< Set while a read of the spool is being retried.
-  std::optional<SendOrder> send_order;             ///< Its key in its TenantFlow.
-  OptionalTime query_time;                         ///< Its key in the StatusExchange.
-  std::uint64_t retirement_index = 0;              ///< How many transfers were retired before it.
+  TransferPhase phase = TransferPhase::Idle;           ///< Only the sender changes it.
+  bool needs_ledger_query = false;      ///< It was loaded as Failed, but the ground may have released it.
+  std::unique_ptr<Error> read_error;    ///< Set while a read of the spool is being retried.
+  std::optional<SendOrder> send_order;  ///< Its key in its TenantFlow.
+  OptionalTime query_time;              ///< Its key in the StatusExchange.
+  std::uint64_t retirement_index = 0;   ///< How many transfers were retired before it.
 
   /// An upload is always in the phase Sending, and is in no TransferTable.
   [[nodiscard]] bool is_upload() const { return record.handle.pack == 0 && record.upload_id != 0; }

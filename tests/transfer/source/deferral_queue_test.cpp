@@ -8,7 +8,7 @@ namespace {
 class DeferralQueueTest : public testing::Test {
  protected:
   DeferralQueueTest() {
-    for (std::int64_t sequence = 0; Transfer& transfer : transfers_) {
+    for (std::int64_t sequence = 0; Transfer & transfer : transfers_) {
       transfer.record.handle.sequence = sequence++;
       queue_.add_transfer(transfer, now_);
     }
