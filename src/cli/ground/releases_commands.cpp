@@ -5,6 +5,8 @@
 
 #include "cli/common/exit_code.hpp"
 #include "cli/ground/ground_commands.hpp"
+#include "ground/delivery/catalog_commands.hpp"
+#include "ground/queries/query_commands.hpp"
 #include "ground/releases/hang_monitor.hpp"
 #include "ground/releases/release_commands.hpp"
 
@@ -31,6 +33,43 @@ std::jthread monitor_volumes(const ReleaseOptions& options) {
   });
 }
 
+void add_filter_options(CLI::App& command, ReleaseOptions& options) {
+  command.add_option("--satellite", options.satellite, "Only the releases from this satellite")->excludes("file_id");
+  command.add_option("--product", options.product, "Only the members of this product")->excludes("file_id");
+  command.add_option("--metadata", options.metadata, "Only the releases with this KEY=VALUE; repeatable")
+      ->allow_extra_args(false)
+      ->excludes("file_id");
+}
+
+void add_api_options(CLI::App& command, ReleaseOptions& options) {
+  command
+      .add_option("-s,--socket", options.socket_path,
+                  "A ground node's API socket, for a user without access to the catalog")
+      ->envname("CROSSFLOW_SOCKET");
+  CLI::Option* const url =
+      command.add_option("--url", options.api_url, "The URL of 'releases serve'")->envname("CROSSFLOW_URL");
+  url->needs(command.add_option("--token-file", options.token_path, "File with the tenant's token for --url")
+                 ->envname("CROSSFLOW_TOKEN_FILE"));
+}
+
+/// A command's two implementations.
+struct Runner {
+  Result<> (*run_on_catalog)(const CatalogAddress&, const ReleaseOptions&) = nullptr;
+  Result<> (*run_on_ledger)(const ReleaseOptions&) = nullptr;  ///< For a store that has its own ledger.
+};
+
+Result<> run_command(Runner runner, const ReleaseOptions& options) {
+  ASSIGN_OR_RETURN(const auto address, options.manifest_path ? std::nullopt : find_catalog(options));
+  if (address) return runner.run_on_catalog != nullptr ? runner.run_on_catalog(*address, options) : Result<>();
+  if (runner.run_on_ledger == nullptr || options.satellite || options.product || !options.metadata.empty() ||
+      options.should_abandon || options.should_forget_mounts ||
+      (options.end_time && runner.run_on_ledger != report_usage)) {
+    return make_error(ErrorCode::InvalidArgument,
+                      "this command, or one of its options, needs --catalog or a --store that has a catalog");
+  }
+  return runner.run_on_ledger(options);
+}
+
 }  // namespace
 
 void add_releases_commands(CLI::App& app, int& exit_code) {
@@ -38,16 +77,19 @@ void add_releases_commands(CLI::App& app, int& exit_code) {
       app.add_subcommand("releases", "List, verify, fetch and deliver released files on the ground");
   releases->require_subcommand(1);
   const auto options = std::make_shared<ReleaseOptions>();
-  using Runner = Result<> (*)(const ReleaseOptions&);
   const auto add_whole_store_command = [&](CLI::App& parent, const char* name, const char* description, Runner run) {
     CLI::App* const command = parent.add_subcommand(name, description);
     command
         ->add_option("--store", options->stores, "Directory or s3://BUCKET[/PREFIX]; repeat it for several, in order")
         ->envname("CROSSFLOW_STORE")
         ->allow_extra_args(false);
+    command
+        ->add_option("--catalog", options->catalog,
+                     "SQLite file or PostgreSQL URI. Default: the one that the store names")
+        ->envname("CROSSFLOW_CATALOG");
     return command->callback([options, run, &exit_code] {
       const std::jthread monitor = monitor_volumes(*options);
-      exit_code = report_result(run(*options));
+      exit_code = report_result(run_command(run, *options));
     });
   };
   const auto add_store_command = [&](CLI::App& parent, const char* name, const char* description, Runner run) {
@@ -62,13 +104,13 @@ void add_releases_commands(CLI::App& app, int& exit_code) {
     return command;
   };
 
-  CLI::App* const list = add_command("list", "List releases, oldest first", list_releases);
+  CLI::App* const list = add_command("list", "List releases, oldest first", {run_list_command, list_releases});
   list->add_flag("--follow", options->should_follow, "Keep printing new releases, or wait for the named ones");
   list->add_option("--cursor", options->cursor_path, "File that remembers which releases have been listed")
       ->excludes("file_id");
 
-  CLI::App* const deliver =
-      add_command("deliver", "Copy a tenant's releases to its own storage, and call its webhook", deliver_releases);
+  CLI::App* const deliver = add_command("deliver", "Copy a tenant's releases to its own storage, and call its webhook",
+                                        {run_deliver_command, deliver_releases});
   deliver->add_option("--to", options->destination, "The tenant's directory or s3://BUCKET[/PREFIX]");
   deliver->add_option("--profile", options->aws_profile, "AWS profile for that bucket")->needs("--to");
   CLI::Option* const webhook =
@@ -77,6 +119,10 @@ void add_releases_commands(CLI::App& app, int& exit_code) {
                      ->needs(webhook));
   deliver->add_flag("--follow", options->should_follow, "Keep delivering and retrying")->excludes("file_id");
   deliver->add_flag("--again", options->should_repeat, "Repeat the delivery of the named files")->needs("file_id");
+  deliver->add_flag("--abandon", options->should_abandon, "Stop retrying the named files")
+      ->needs("file_id")
+      ->excludes("--again");
+  deliver->add_flag("--forget-mounts", options->should_forget_mounts, "Accept that the directory has left its volume");
   deliver
       ->add_option("--remove-after", options->content_retention,
                    "Remove each delivered file from the store at this age, such as 0s or 7d")
@@ -85,16 +131,17 @@ void add_releases_commands(CLI::App& app, int& exit_code) {
       ->add_option("--product-timeout", options->product_timeout,
                    "Report a product as incomplete after this long without a further file")
       ->capture_default_str();
-  add_store_command(*releases, "backlog", "Show the releases that wait for their delivery", report_backlog)
+  add_store_command(*releases, "backlog", "Show the releases that wait for their delivery",
+                    {run_backlog_command, report_backlog})
       ->add_flag("--prometheus", options->is_prometheus, "Print metrics in the Prometheus text format")
       ->excludes("--json");
   add_whole_store_command(*releases, "compact", "Pack the records of old releases in a directory store",
-                          compact_releases)
+                          {nullptr, compact_releases})
       ->add_option("--older-than", options->compaction_age, "Leave the records of younger releases as they are")
       ->capture_default_str();
 
-  CLI::App* const usage =
-      add_store_command(app, "usage", "Show each tenant's delivered bytes, latency and rate", report_usage);
+  CLI::App* const usage = add_store_command(app, "usage", "Show each tenant's delivered bytes, latency and rate",
+                                            {run_usage_command, report_usage});
   for (CLI::App* const command : {list, deliver, usage}) {
     CLI::Option* const since = command->add_option(
         "--since", options->start_time, "Omit earlier releases: a date, an RFC 3339 time, or an age such as 36h");
@@ -102,19 +149,34 @@ void add_releases_commands(CLI::App& app, int& exit_code) {
   }
   usage->add_option("--until", options->end_time, "Omit releases from this time on");
 
-  CLI::App* const verify = add_command("verify", "Check files against their signed receipts", verify_releases);
+  CLI::App* const verify =
+      add_command("verify", "Check files against their signed receipts", {run_verify_command, verify_releases});
   CLI::Option* const manifest =
       verify->add_option("--manifest", options->manifest_path, "Check this manifest and --file, without a store");
   CLI::Option* const file = verify->add_option("--file", options->file_path, "The file that --manifest describes");
   verify->add_flag("--skip-removed", options->skips_removed, "Accept that files were taken or pruned");
   manifest->needs(file->needs(manifest));
 
-  CLI::App* const fetch = add_command("fetch", "Verify files and copy them out of the store", verify_releases);
+  CLI::App* const fetch =
+      add_command("fetch", "Verify files and copy them out of the store", {run_verify_command, verify_releases});
   fetch->add_option("--output", options->output_directory, "Directory that receives TENANT/FILE_ID/NAME")->required();
   fetch->add_flag("--tree", options->is_tree, "Write TENANT/NAME instead, which restores a directory that was sent");
   for (CLI::App* const command : {verify, fetch}) {
     command->add_option("--ca", options->ca_certificate_path, "The operator's ca.crt")->required();
   }
+  list->add_option("--until", options->end_time, "Omit releases from this time on")
+      ->excludes("file_id")
+      ->excludes("--cursor")
+      ->excludes("--follow");
+  for (CLI::App* const command : {list, verify, fetch}) add_filter_options(*command, *options);
+  for (CLI::App* const command : {list, verify, fetch, usage}) add_api_options(*command, *options);
+
+  CLI::App* const serve = add_whole_store_command(*releases, "serve", "Answer the queries of tenants on other machines",
+                                                  {run_serve_command});
+  serve->add_option("--tokens", options->token_directory, "Directory with a file TENANT.token for each tenant")
+      ->required();
+  serve->add_option("--listen", options->listen_address, "HOST:PORT; port 0 selects a free one")->capture_default_str();
+  serve->add_option("--host-name", options->host_names, "A DNS name by which clients may reach the server");
 }
 
 }  // namespace crossflow

@@ -2,9 +2,8 @@
 
 #include <charconv>
 
+#include "base/file_system/file_system.hpp"
 #include "fleet/documents/signed_document.hpp"
-#include "ground/store/store_backend.hpp"
-#include "ground/store/store_identity.hpp"
 
 namespace crossflow {
 namespace {
@@ -33,8 +32,8 @@ std::optional<operations::LogEntry> decode_entry(const std::string& text) {
 
 std::string CommandLog::get_key(std::uint64_t index) const { return fmt::format("{}/{:020}", directory_, index); }
 
-Result<std::deque<std::uint64_t>> CommandLog::list_indices(StoreBackend& backend) const {
-  ASSIGN_OR_RETURN(const std::vector<std::string> names, backend.list_entries(directory_));
+Result<std::deque<std::uint64_t>> CommandLog::list_indices(RecordStore& store) const {
+  ASSIGN_OR_RETURN(const std::vector<std::string> names, store.list_entries(directory_));
   std::deque<std::uint64_t> indices;
   for (const std::string& name : names) {
     std::uint64_t index = 0;
@@ -46,53 +45,52 @@ Result<std::deque<std::uint64_t>> CommandLog::list_indices(StoreBackend& backend
 
 bool CommandLog::needs_snapshot() const { return last_index_ - snapshot_index_ >= kSnapshotInterval; }
 
-Result<bool> CommandLog::has_last_entry(StoreBackend& backend) const {
-  ASSIGN_OR_RETURN(const std::optional<std::string> text, backend.read_record(get_key(last_index_)));
+Result<bool> CommandLog::has_last_entry(RecordStore& store) const {
+  ASSIGN_OR_RETURN(const std::optional<std::string> text, store.read_record(get_key(last_index_)));
   return text && hash_text(*text) == last_hash_;
 }
 
-Result<LogUpdate> CommandLog::exchange_entries(StoreBackend& backend,
-                                               const std::optional<operations::LogEntry>& entry) {
+Result<LogUpdate> CommandLog::exchange_entries(RecordStore& store, const std::optional<operations::LogEntry>& entry) {
   // An entry that followed a lost one would hide the loss.
-  ASSIGN_OR_RETURN(const bool may_append, entry&& last_index_ > 0 ? has_last_entry(backend) : true);
+  ASSIGN_OR_RETURN(const bool may_append, entry&& last_index_ > 0 ? has_last_entry(store) : true);
   if (entry && may_append) {
     operations::LogEntry empty;
     empty.set_nonce(~entry->nonce());
     const std::string text = encode_entry(last_index_ < lost_index_ ? empty : *entry);
-    const Result<> created = backend.create_record(get_key(last_index_ + 1), text);
+    const Result<> created = store.create_record(get_key(last_index_ + 1), text);
     RETURN_IF_ERROR(ignore_error(ErrorCode::AlreadyExists, created));
     if (created && text.size() > kMaxLastEntryBytes)
-      std::ignore = backend.create_record(get_key(last_index_ + 2), encode_entry(empty));
+      std::ignore = store.create_record(get_key(last_index_ + 2), encode_entry(empty));
   }
   std::vector<std::string> texts;
   bool is_continuous = false;
   while (last_index_ > 0) {
-    ASSIGN_OR_RETURN(std::optional<std::string> text, backend.read_record(get_key(last_index_ + 1 + texts.size())));
+    ASSIGN_OR_RETURN(std::optional<std::string> text, store.read_record(get_key(last_index_ + 1 + texts.size())));
     if (!text) {
-      ASSIGN_OR_RETURN(is_continuous, has_last_entry(backend));
+      ASSIGN_OR_RETURN(is_continuous, has_last_entry(store));
       break;
     }
     texts.push_back(std::move(*text));
   }
-  ASSIGN_OR_RETURN(LogUpdate update, is_continuous ? LogUpdate() : read_all_entries(backend));
+  ASSIGN_OR_RETURN(LogUpdate update, is_continuous ? LogUpdate() : read_all_entries(store));
   if (!is_continuous) texts.clear();
   for (const std::string& text : texts) accept_entry(last_index_ + 1, text, update);
   // Their writer may have ended before its sync.
-  if (!update.entries.empty()) RETURN_IF_ERROR(backend.sync_records(directory_));
+  if (!update.entries.empty()) RETURN_IF_ERROR(store.sync_records(directory_));
   update.has_appended = !entry || std::ranges::count(update.entries, entry->nonce(), &operations::LogEntry::nonce) > 0;
-  if (!entry) std::ignore = remove_obsolete_entries(backend);
+  if (!entry) std::ignore = remove_obsolete_entries(store);
   return update;
 }
 
-Result<LogUpdate> CommandLog::read_all_entries(StoreBackend& backend) {
-  ASSIGN_OR_RETURN(std::deque<std::uint64_t> indices, list_indices(backend));
+Result<LogUpdate> CommandLog::read_all_entries(RecordStore& store) {
+  ASSIGN_OR_RETURN(std::deque<std::uint64_t> indices, list_indices(store));
   std::map<std::uint64_t, std::string> texts;
   for (bool is_snapshot = false; !is_snapshot && !indices.empty();) {
     const std::uint64_t index = indices.back();
     indices.pop_back();
-    ASSIGN_OR_RETURN(std::optional<std::string> text, backend.read_record(get_key(index)));
+    ASSIGN_OR_RETURN(std::optional<std::string> text, store.read_record(get_key(index)));
     if (!text) {  // A newer snapshot has made the entry obsolete.
-      ASSIGN_OR_RETURN(indices, list_indices(backend));
+      ASSIGN_OR_RETURN(indices, list_indices(store));
       if (indices.empty() || indices.back() <= index || std::ranges::count(indices, index) > 0)
         return make_error(ErrorCode::Unavailable, "{} disappeared while the log was read", get_key(index));
       texts.clear();
@@ -108,11 +106,10 @@ Result<LogUpdate> CommandLog::read_all_entries(StoreBackend& backend) {
   lost_index_ = std::min(std::max(previous.lost_index_, previous.last_index_), last_index_ + kSnapshotInterval);
   update.has_unfilled_indices = lost_index_ < previous.last_index_;
   if (previous.last_index_ == 0 && texts.empty()) return update;
-  ASSIGN_OR_RETURN(const std::optional<StoreIdentity> identity, read_store_identity(backend));
-  store_id_ = identity ? identity->id : 0;
+  ASSIGN_OR_RETURN(store_id_, store.read_store_id());
   const bool has_gap = texts.size() != last_index_ + 1 - std::max<std::uint64_t>(snapshot_index_, 1);
-  update.has_lost_entries =
-      previous.last_index_ > 0 && previous.store_id_ == store_id_ && (has_gap || last_index_ < previous.last_index_);
+  update.has_lost_entries = previous.last_index_ > 0 && store_id_ && previous.store_id_ == store_id_ &&
+                            (has_gap || last_index_ < previous.last_index_);
   return update;
 }
 
@@ -130,15 +127,15 @@ void CommandLog::accept_entry(std::uint64_t index, const std::string& text, LogU
   update.entries.push_back(std::move(*entry));
 }
 
-Result<> CommandLog::remove_obsolete_entries(StoreBackend& backend) {
+Result<> CommandLog::remove_obsolete_entries(RecordStore& store) {
   if (snapshot_index_ == 0) return {};
   if (!obsolete_indices_) {
-    ASSIGN_OR_RETURN(obsolete_indices_, list_indices(backend));
+    ASSIGN_OR_RETURN(obsolete_indices_, list_indices(store));
     std::erase_if(*obsolete_indices_, [&](std::uint64_t index) { return index >= snapshot_index_; });
   }
   for (std::size_t count = 0; count < kMaxRemovalsPerCall && !obsolete_indices_->empty(); ++count) {
-    RETURN_IF_ERROR(backend.remove_record(get_key(obsolete_indices_->front())));
-    RETURN_IF_ERROR(backend.sync_records(directory_));
+    RETURN_IF_ERROR(store.remove_record(get_key(obsolete_indices_->front())));
+    RETURN_IF_ERROR(store.sync_records(directory_));
     obsolete_indices_->pop_front();
   }
   return {};

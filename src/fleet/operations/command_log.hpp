@@ -1,17 +1,12 @@
-// The ground nodes' common record of commands, in the delivery store (docs/operations.md).
+// The ground nodes' common record of commands (docs/operations.md).
 #pragma once
 
 #include <deque>
 
 #include "fleet/operations/command_record.hpp"
+#include "fleet/operations/record_store.hpp"
 
 namespace crossflow {
-
-class StoreBackend;
-
-/// Runs a function on the records of the fleet's store. Blocking and thread-safe. Fails if the store is refused, or if
-/// it may have been absent while the function ran.
-using StoreAccess = std::function<Result<>(const std::function<Result<>(StoreBackend&)>&)>;
 
 struct LogUpdate {
   /// The entries describe the whole log, and not only what follows the previous update.
@@ -36,17 +31,17 @@ class CommandLog {
   explicit CommandLog(std::string directory) : directory_(std::move(directory)) {}
 
   /// Tries to append `entry`, if any, and returns the durable entries that this reader has not seen.
-  Result<LogUpdate> exchange_entries(StoreBackend& backend, const std::optional<operations::LogEntry>& entry);
+  Result<LogUpdate> exchange_entries(RecordStore& store, const std::optional<operations::LogEntry>& entry);
   /// Returns true if the next entry should be a snapshot.
   [[nodiscard]] bool needs_snapshot() const;
 
  private:
   [[nodiscard]] std::string get_key(std::uint64_t index) const;
-  Result<std::deque<std::uint64_t>> list_indices(StoreBackend& backend) const;
-  Result<bool> has_last_entry(StoreBackend& backend) const;
-  Result<LogUpdate> read_all_entries(StoreBackend& backend);
+  Result<std::deque<std::uint64_t>> list_indices(RecordStore& store) const;
+  Result<bool> has_last_entry(RecordStore& store) const;
+  Result<LogUpdate> read_all_entries(RecordStore& store);
   void accept_entry(std::uint64_t index, const std::string& text, LogUpdate& update);
-  Result<> remove_obsolete_entries(StoreBackend& backend);
+  Result<> remove_obsolete_entries(RecordStore& store);
 
   std::string directory_;
   std::uint64_t last_index_ = 0;  // 0 until an entry has been read.
@@ -54,7 +49,7 @@ class CommandLog {
   std::uint64_t snapshot_index_ = 0;
   // A restore that is in progress may still overwrite the entries up to this index, so they are appended empty.
   std::uint64_t lost_index_ = 0;
-  std::uint64_t store_id_ = 0;                                 // At the latest read of the whole log.
+  std::optional<std::uint64_t> store_id_ = 0;                  // At the latest read of the whole log.
   std::optional<std::deque<std::uint64_t>> obsolete_indices_;  // nullopt until they are listed.
 };
 

@@ -481,7 +481,7 @@ std::set<std::uint64_t> CommandQueue::guard_deletions(Destination& destination, 
   std::erase_if(destination.recovery_ids,
                 [&](const auto& entry) { return table_.find_record(entry.second) == nullptr; });
   std::set<std::uint64_t> held_ids;
-  std::map<std::uint64_t, Error> refusals;
+  std::map<std::uint64_t, DeletionRefusal> refusals;
   for (const auto& [key, transmission] : destination.transmissions) {
     const CommandRecord& record = *table_.find_record(transmission.id);
     const commands::Command& body = record.command.body;
@@ -493,12 +493,16 @@ std::set<std::uint64_t> CommandQueue::guard_deletions(Destination& destination, 
       const CommandRecord* other = table_.find_record(id);
       if (other_key < key || (may_be_unordered && is_recovery_copy(other->command.body))) history.push_back(other);
     }
-    const Result<bool> may_send = check_deletion(record, history);
+    const auto may_send = check_deletion(record, history);
     if (may_send == false) held_ids.insert(transmission.id);
     if (!may_send) refusals.emplace(transmission.id, may_send.error());
   }
   // Only now, because a refusal permits the next deletion, which the operator must have issued after it.
-  for (const auto& [id, error] : refusals) fail_command(*table_.find_record(id), error, now);
+  for (const auto& [id, refusal] : refusals) {
+    CommandRecord record = *table_.find_record(id);
+    record.blocking_ids = refusal.blocking_ids;
+    fail_command(std::move(record), refusal, now);
+  }
   return held_ids;
 }
 

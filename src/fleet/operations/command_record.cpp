@@ -52,6 +52,7 @@ operations::StoredCommand encode_record(const CommandRecord& record) {
   stored.set_finished_time_s(static_cast<std::uint32_t>(record.finished_time.time_since_epoch() / 1s));
   stored.set_ledger_state(static_cast<std::uint32_t>(record.ledger_state));
   if (!is_final(record.state)) *stored.mutable_acceptance() = record.acceptance;
+  stored.mutable_blocking_ids()->Add(record.blocking_ids.begin(), record.blocking_ids.end());
   return stored;
 }
 
@@ -66,7 +67,8 @@ Result<CommandRecord> decode_record(const SignatureVerifier& verifier, const ope
                        .finished_time = WallTime(std::chrono::seconds(stored.finished_time_s())),
                        .ledger_state = static_cast<LedgerState>(stored.ledger_state()),
                        .arrival_index = stored.arrival_index(),
-                       .acceptance = stored.acceptance()};
+                       .acceptance = stored.acceptance(),
+                       .blocking_ids = {stored.blocking_ids().begin(), stored.blocking_ids().end()}};
   ASSIGN_OR_RETURN(record.command.body, parse_protobuf<commands::Command>(as_byte_view(stored.command())));
   ASSIGN_OR_RETURN(record.outcome, parse_protobuf<commands::Outcome>(as_byte_view(stored.outcome())));
   if (is_final(record.state)) return record;

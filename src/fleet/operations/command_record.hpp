@@ -29,8 +29,9 @@ struct CommandRecord {
   std::uint64_t uploaded_bytes = 0;  ///< The offset of the latest chunk request.
   std::optional<int> logged_rank;    ///< nullopt until the command log has the command.
   operations::Acceptance acceptance;
-  bool has_requested_chunk = false;  ///< Not stored. A satellite does that only once its journal has the upload.
-  OptionalTime arrival_time;         ///< Not stored. When this process first checked the expiry.
+  std::vector<std::uint64_t> blocking_ids;  ///< The copy commands for which check_deletion() has refused this one.
+  bool has_requested_chunk = false;         ///< Not stored. A satellite does that only once its journal has the upload.
+  OptionalTime arrival_time;                ///< Not stored. When this process first checked the expiry.
 
   /// The satellite's answer or an expiry does not end the need, but the revocation of the signer does.
   [[nodiscard]] bool needs_ledger_record() const {

@@ -24,7 +24,8 @@ constexpr std::size_t kMaxCopyCount = 10'000;
 std::size_t estimate_stored_bytes(const CommandRecord& record) {
   constexpr std::size_t kFramingBytes = 48;
   return kFramingBytes + record.document.size() + record.command.body.ByteSizeLong() +
-         record.command.signer.name.size() + record.reply.size() + record.outcome.ByteSizeLong();
+         record.command.signer.name.size() + record.reply.size() + record.outcome.ByteSizeLong() +
+         sizeof(std::uint64_t) * record.blocking_ids.size();
 }
 
 }  // namespace
@@ -182,8 +183,8 @@ Result<> CommandTable::run_exchange(Exchange& exchange) const {
   // An upload without its contents fails when its satellite asks for them.
   for (const CommandRecord& record : exchange.local_records)
     RETURN_IF_ERROR(ignore_error(ErrorCode::NotFound, uploads_.publish_contents({&record, 1})));
-  RETURN_IF_ERROR(access_store_([&](StoreBackend& backend) {
-    return exchange.log.exchange_entries(backend, exchange.entry).map([&](LogUpdate update) {
+  RETURN_IF_ERROR(access_store_([&](RecordStore& store) {
+    return exchange.log.exchange_entries(store, exchange.entry).map([&](LogUpdate update) {
       exchange.update = std::move(update);
     });
   }));

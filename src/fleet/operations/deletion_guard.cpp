@@ -51,23 +51,25 @@ bool is_refusal_of(const CommandRecord& record, const commands::Command& deletio
          body.has_change_product() == deletion.has_change_product();
 }
 
-Result<bool> check_deletion(const CommandRecord& deletion, std::span<const CommandRecord* const> history) {
+tl::expected<bool, DeletionRefusal> check_deletion(const CommandRecord& deletion,
+                                                   std::span<const CommandRecord* const> history) {
   const commands::Command& command = deletion.command.body;
   std::set<FileKey> settled_keys;
-  std::string earlier_refusals;
+  std::set<std::uint64_t> named_ids;
+  std::vector<std::uint64_t> blocking_ids;
   std::vector<std::string> reasons;
   for (const CommandRecord* earlier : history) {
     const commands::Command& body = earlier->command.body;
     if (is_deletion(body)) {
       if (is_refusal_of(*earlier, command) && is_known_refusal(*earlier, deletion))
-        earlier_refusals += earlier->outcome.text();
+        named_ids.insert(earlier->blocking_ids.begin(), earlier->blocking_ids.end());
       continue;
     }
     if (!may_delete_source(command, *earlier)) continue;
     if (!is_final(earlier->state)) return false;
     const bool is_latest = settled_keys.insert(get_content_key(body)).second;
     const std::string subject = fmt::format("the earlier command {:016x}", earlier->command.id);
-    if (!is_latest || earlier_refusals.find(subject) != std::string::npos) continue;
+    if (!is_latest || named_ids.contains(earlier->command.id)) continue;
     if (earlier->state != CommandState::Succeeded) {
       reasons.push_back(fmt::format("{} ({}) has the state {} and may have made no copy", subject,
                                     describe_command(body), to_string(earlier->state)));
@@ -75,12 +77,13 @@ Result<bool> check_deletion(const CommandRecord& deletion, std::span<const Comma
       reasons.push_back(fmt::format("{} ({}) may have put its copy in this product, so that the copy needs a resend",
                                     subject, describe_command(body)));
     }
+    blocking_ids.resize(reasons.size(), earlier->command.id);
   }
   if (reasons.empty()) return true;
-  return make_error(ErrorCode::Conflict,
-                    "the content was kept, because {}; issue this command again{} to delete the content without a copy",
-                    fmt::join(reasons, ", and "),
-                    deletion.acceptance.time_ms() == 0 ? " through an upgraded ground node" : "");
+  const std::string message = fmt::format(
+      "the content was kept, because {}; issue this command again{} to delete the content without a copy",
+      fmt::join(reasons, ", and "), deletion.acceptance.time_ms() == 0 ? " through an upgraded ground node" : "");
+  return tl::make_unexpected(DeletionRefusal{{ErrorCode::Conflict, message}, std::move(blocking_ids)});
 }
 
 }  // namespace crossflow

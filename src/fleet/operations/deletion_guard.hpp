@@ -17,10 +17,15 @@ bool may_block_deletion(const CommandRecord& record);
 /// Returns true if `record` is a failed deletion of the same content as `deletion`.
 bool is_refusal_of(const CommandRecord& record, const commands::Command& deletion);
 
+struct DeletionRefusal : Error {
+  std::vector<std::uint64_t> blocking_ids;  ///< As in CommandRecord.
+};
+
 /// Returns true if `deletion` may be sent, and false while it must wait. Fails if it deletes content whose latest copy
 /// command has not succeeded, or also deletes the copy, unless a refusal of the same deletion had named that command
 /// before `deletion` was submitted. `history` has the satellite's earlier commands that copy or delete content, newest
 /// first. No clock affects the result.
-Result<bool> check_deletion(const CommandRecord& deletion, std::span<const CommandRecord* const> history);
+tl::expected<bool, DeletionRefusal> check_deletion(const CommandRecord& deletion,
+                                                   std::span<const CommandRecord* const> history);
 
 }  // namespace crossflow

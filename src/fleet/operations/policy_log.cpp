@@ -53,15 +53,15 @@ Bytes encode_snapshot(const PolicyReplica& previous, const PolicyReplica& change
 
 }  // namespace
 
-Result<std::vector<Bytes>> PolicyLog::read_documents(StoreBackend& backend) {
-  return log_.exchange_entries(backend, std::nullopt).and_then(decode_latest_snapshot);
+Result<std::vector<Bytes>> PolicyLog::read_documents(RecordStore& store) {
+  return log_.exchange_entries(store, std::nullopt).and_then(decode_latest_snapshot);
 }
 
-Result<PolicyLog::Decision> PolicyLog::append_documents(StoreBackend& backend, PolicyReplica replica,
+Result<PolicyLog::Decision> PolicyLog::append_documents(RecordStore& store, PolicyReplica replica,
                                                         std::span<const Bytes> documents, std::uint64_t nonce,
                                                         std::span<const Bytes> earlier_documents) {
   PolicyLog reader;
-  ASSIGN_OR_RETURN(std::vector<Bytes> logged_documents, reader.read_documents(backend));
+  ASSIGN_OR_RETURN(std::vector<Bytes> logged_documents, reader.read_documents(store));
   while (true) {
     replica.merge_documents(logged_documents);
     replica.restore_voided_settings(earlier_documents, logged_documents);
@@ -73,7 +73,7 @@ Result<PolicyLog::Decision> PolicyLog::append_documents(StoreBackend& backend, P
     entry.set_nonce(nonce);
     entry.set_is_snapshot(true);
     entry.set_policy_documents(to_field(encode_snapshot(replica, changed, logged_documents)));
-    ASSIGN_OR_RETURN(const LogUpdate update, reader.log_.exchange_entries(backend, entry));
+    ASSIGN_OR_RETURN(const LogUpdate update, reader.log_.exchange_entries(store, entry));
     ASSIGN_OR_RETURN(std::vector<Bytes> latest_documents, decode_latest_snapshot(update));
     if (!latest_documents.empty()) logged_documents = std::move(latest_documents);
     if (update.has_appended) return Decision{{}, std::move(logged_documents)};

@@ -10,7 +10,7 @@ namespace crossflow {
 class PolicyLog {
  public:
   /// Returns the log's documents, or none if it has not changed since the last call.
-  Result<std::vector<Bytes>> read_documents(StoreBackend& backend);
+  Result<std::vector<Bytes>> read_documents(RecordStore& store);
 
   struct Decision {
     Result<> acceptance;           ///< The reason for a refusal.
@@ -19,9 +19,8 @@ class PolicyLog {
   /// Appends `documents`, unless PolicyReplica::publish_documents() refuses them after `replica` has merged the log, or
   /// a revocation among them would remove a setting that is in effect. A setting that a revocation has voided without
   /// the log stays in it until its field is changed, and returns to it if `earlier_documents` of the log have it.
-  static Result<Decision> append_documents(StoreBackend& backend, PolicyReplica replica,
-                                           std::span<const Bytes> documents, std::uint64_t nonce,
-                                           std::span<const Bytes> earlier_documents = {});
+  static Result<Decision> append_documents(RecordStore& store, PolicyReplica replica, std::span<const Bytes> documents,
+                                           std::uint64_t nonce, std::span<const Bytes> earlier_documents = {});
 
  private:
   CommandLog log_{"commands/policy.1"};

@@ -2,7 +2,6 @@
 
 #include "base/crypto/sha256.hpp"
 #include "base/file_system/atomic_file_writer.hpp"
-#include "ground/store/store_backend.hpp"
 
 namespace crossflow {
 namespace {
@@ -17,10 +16,10 @@ std::string get_block_key(const commands::Command& upload, std::uint64_t offset)
 /// Each read needs a buffer of kBlockBytes.
 class BlockReader final : public ContentReader {
  public:
-  BlockReader(StoreBackend& backend, const commands::Command& upload) : backend_(backend), upload_(upload) {}
+  BlockReader(RecordStore& store, const commands::Command& upload) : store_(store), upload_(upload) {}
 
   Result<std::size_t> read_bytes(MutableByteView buffer) override {
-    ASSIGN_OR_RETURN(const auto block, backend_.read_record(get_block_key(upload_, offset_)));
+    ASSIGN_OR_RETURN(const auto block, store_.read_record(get_block_key(upload_, offset_)));
     offset_ += kBlockBytes;
     if (!block || block->size() > buffer.size()) return 0;
     std::ranges::copy(as_byte_view(*block), buffer.begin());
@@ -28,7 +27,7 @@ class BlockReader final : public ContentReader {
   }
 
  private:
-  StoreBackend& backend_;
+  RecordStore& store_;
   const commands::Command& upload_;
   std::uint64_t offset_ = 0;
 };
@@ -77,8 +76,8 @@ Result<> UploadStore::publish_contents(std::span<const CommandRecord> records) c
     const commands::Command& body = record.command.body;
     if (is_final(record.state) || body.upload_file().size() == 0) continue;
     bool is_published = false;
-    std::ignore = access_store_([&](StoreBackend& backend) {
-      is_published = backend.has_entry(get_block_key(body, body.upload_file().size() - 1)).value_or(false);
+    std::ignore = access_store_([&](RecordStore& store) {
+      is_published = store.has_entry(get_block_key(body, body.upload_file().size() - 1)).value_or(false);
       return Result<>();
     });
     for (std::uint64_t offset = 0; !is_published && offset < body.upload_file().size(); offset += kBlockBytes) {
@@ -87,15 +86,15 @@ Result<> UploadStore::publish_contents(std::span<const CommandRecord> records) c
         return make_error(ErrorCode::NotFound, "the ground node lacks the contents of upload {}: {}",
                           body.upload_file().name(), block.error().message);
       }
-      RETURN_IF_ERROR(access_store_([&](StoreBackend& backend) {
+      RETURN_IF_ERROR(access_store_([&](RecordStore& store) {
                         return ignore_error(
                             ErrorCode::AlreadyExists,
-                            backend.create_record(get_block_key(body, offset), std::string(as_string_view(*block))));
+                            store.create_record(get_block_key(body, offset), std::string(as_string_view(*block))));
                       }).map_error([](const Error& error) { return Error{ErrorCode::Unavailable, error.message}; }));
     }
     // A record's creation does not make its new directory durable.
     if (!is_published)
-      RETURN_IF_ERROR(access_store_([](StoreBackend& backend) { return backend.sync_records(kStoreDirectory); }));
+      RETURN_IF_ERROR(access_store_([](RecordStore& store) { return store.sync_records(kStoreDirectory); }));
   }
   std::set<std::string> names;
   for (const CommandRecord& record : records) names.insert(get_contents_names(record.command.body)[0]);
@@ -108,8 +107,8 @@ Result<> UploadStore::publish_contents(std::span<const CommandRecord> records) c
 
 Result<> UploadStore::fetch_contents(const commands::Command& upload, std::uint64_t nonce) const {
   Digest digest{};
-  RETURN_IF_ERROR(access_store_([&](StoreBackend& backend) {
-    BlockReader reader(backend, upload);
+  RETURN_IF_ERROR(access_store_([&](RecordStore& store) {
+    BlockReader reader(store, upload);
     return copy_contents(reader, nonce, /*is_staged=*/false).map([&](const Digest& computed) { digest = computed; });
   }));
   const commands::UploadFile& file = upload.upload_file();
@@ -131,8 +130,7 @@ std::set<std::string> UploadStore::list_contents() const {
   std::set<std::string> names;
   const auto add_names = [&](const std::vector<std::string>& listed) { names.insert(listed.begin(), listed.end()); };
   std::ignore = file_system_.list_directory(local_directory_).map(add_names);
-  std::ignore =
-      access_store_([&](StoreBackend& backend) { return backend.list_entries(kStoreDirectory).map(add_names); });
+  std::ignore = access_store_([&](RecordStore& store) { return store.list_entries(kStoreDirectory).map(add_names); });
   const std::scoped_lock lock(mutex_);
   std::erase_if(staged_names_, [this](const auto& entry) { return entry.second < listing_count_; });
   ++listing_count_;
@@ -144,7 +142,7 @@ Result<> UploadStore::remove_contents(const std::string& name) const {
   if (const std::scoped_lock lock(mutex_); !staged_names_.contains(name))
     RETURN_IF_ERROR(remove_tree(file_system_, local_directory_ + '/' + name));
   return access_store_(
-      [&](StoreBackend& backend) { return backend.remove_directory(fmt::format("{}/{}", kStoreDirectory, name)); });
+      [&](RecordStore& store) { return store.remove_directory(fmt::format("{}/{}", kStoreDirectory, name)); });
 }
 
 }  // namespace crossflow

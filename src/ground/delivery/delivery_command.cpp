@@ -32,7 +32,7 @@ void print_line(const std::string& line) {
 }  // namespace
 
 Result<> validate_delivery_options(const ReleaseOptions& options) {
-  if (!options.tenant || (!options.destination && !options.webhook_url))
+  if (!options.tenant || (!options.destination && !options.webhook_url && !options.should_abandon))
     return make_error(ErrorCode::InvalidArgument, "give --tenant, and --to or --webhook or both");
   return validate_tenant_name(*options.tenant);
 }

@@ -1,1 +1,1 @@
-crossflow_add_module(queries crossflow_database crossflow_store crossflow_text)
+crossflow_add_module(queries crossflow_catalog crossflow_client crossflow_pages_common)

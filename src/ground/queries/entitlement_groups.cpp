@@ -73,6 +73,17 @@ bool EntitlementSlot::take_fields(std::string_view& line) {
          first_s <= last_s;
 }
 
+void add_prorated_bytes(const DaySlots& slots, Period period, TenantBytes& bytes) {
+  for (const auto& [key, slot] : slots) {
+    const WallTime slot_start(slot.first_s * 1s);
+    const WallTime slot_end(slot.last_s * 1s + 1s);
+    if (const Duration overlap = std::min(slot_end, period.end_time) - std::max(slot_start, period.start_time);
+        overlap > 0s)
+      bytes[key.first] +=
+          static_cast<double>(slot.byte_count) * to_seconds(overlap) / to_seconds(slot_end - slot_start);
+  }
+}
+
 void EntitlementGroups::add_group(std::uint32_t slot_number, Group group, std::uint32_t contact_start_s) {
   if (group.sums.empty()) return;
   std::vector<Group>& groups = groups_[slot_number];

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "base/core/entitlement_sample.hpp"
-#include "base/core/error.hpp"
+#include "ground/queries/time_options.hpp"
 
 namespace crossflow {
 
@@ -24,6 +24,8 @@ struct EntitlementSlot {
 };
 /// By tenant and slot number.
 using DaySlots = std::map<std::pair<std::string, std::uint32_t>, EntitlementSlot>;
+/// Adds the part of each slot that is within `period`.
+void add_prorated_bytes(const DaySlots& slots, Period period, TenantBytes& bytes);
 
 /// In each slot, groups that have a satellite in common are merged, and keep a sum for each ground node and each
 /// period in which it has heard the group without an interruption.

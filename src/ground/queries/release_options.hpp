@@ -11,6 +11,11 @@ namespace crossflow {
 
 struct ReleaseOptions {
   std::vector<std::string> stores;
+  std::optional<std::string> catalog;  ///< Replaces the one that the first store names.
+  // A ground node's API, for a user without access to the catalog.
+  std::optional<std::string> socket_path;
+  std::optional<std::string> api_url;
+  std::string token_path;
   std::optional<std::string> tenant;  ///< nullopt selects every tenant.
   std::vector<std::string> file_ids;  ///< Empty selects every release.
   bool is_json = false;
@@ -20,6 +25,9 @@ struct ReleaseOptions {
   // As for parse_time_option().
   std::optional<std::string> start_time;
   std::optional<std::string> end_time;
+  std::optional<std::string> satellite;
+  std::optional<std::string> product;
+  std::vector<std::string> metadata;  ///< Each is KEY=VALUE.
   std::optional<std::string> cursor_path;
   std::string ca_certificate_path;
   /// Verifies this manifest and `file_path` instead of a store.
@@ -36,8 +44,15 @@ struct ReleaseOptions {
   std::optional<std::string> webhook_url;
   std::string webhook_secret_path;
   bool should_repeat = false;
+  bool should_abandon = false;
+  bool should_forget_mounts = false;
   std::optional<std::string> content_retention;
   std::string product_timeout = "24h";
+
+  // For `releases serve`.
+  std::string listen_address = "127.0.0.1:8471";
+  std::string token_directory;
+  std::vector<std::string> host_names;
 
   /// An update of a tenant's usage index costs several syncs, so it needs this many new releases. nullopt never writes.
   std::optional<std::size_t> min_usage_update_count = 1000;

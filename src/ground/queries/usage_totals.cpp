@@ -69,7 +69,7 @@ usage::Totals compute_totals(std::vector<UsageSample>& samples) {
 usage::Totals combine_totals(std::span<const usage::Totals> periods) {
   usage::Totals sum;
   LatencyHistogram histogram;
-  BacklogPeriods backlogs;
+  std::vector<std::pair<std::int64_t, std::int64_t>> intervals;  // The end and the start.
   for (const usage::Totals& totals : periods) {
     sum.set_file_count(sum.file_count() + totals.file_count());
     sum.set_size_bytes(sum.size_bytes() + totals.size_bytes());
@@ -79,9 +79,12 @@ usage::Totals combine_totals(std::span<const usage::Totals> periods) {
     for (int index = 0; index + 1 < totals.backlog_offsets_size(); index += 2) {
       const std::int64_t start_time = end_time + totals.backlog_offsets(index);
       end_time = start_time + totals.backlog_offsets(index + 1);
-      backlogs.add_period(start_time, end_time);
+      intervals.emplace_back(end_time, start_time);
     }
   }
+  std::ranges::sort(intervals);
+  BacklogPeriods backlogs;
+  for (const auto& [end_time, start_time] : intervals) backlogs.add_period(start_time, end_time);
   backlogs.write_offsets(sum);
   histogram.write_buckets(sum);
   return sum;

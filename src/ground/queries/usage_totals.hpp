@@ -1,4 +1,4 @@
-// Totals of releases. Those of consecutive periods can be combined.
+// Totals of releases. Those of disjoint sets of releases can be combined.
 #pragma once
 
 #include <span>
@@ -12,7 +12,7 @@ namespace crossflow {
 struct UsageSample {
   std::int64_t accept_time = 0;  ///< From 0 to release_time.
   std::int64_t release_time = 0;
-  std::int64_t file_id_hash = 0;
+  std::int64_t file_id_hash = 0;  ///< Any value that differs between releases.
   std::int64_t size = 0;
 
   auto operator<=>(const UsageSample&) const = default;
@@ -20,7 +20,6 @@ struct UsageSample {
 
 /// Sorts `samples`, and removes the repetitions that a log can have.
 usage::Totals compute_totals(std::vector<UsageSample>& samples);
-/// `periods` ascends by release time.
 usage::Totals combine_totals(std::span<const usage::Totals> periods);
 /// The result is at most 1% too high.
 double get_latency_seconds(const usage::Totals& totals, std::uint64_t percentile);

@@ -58,13 +58,7 @@ Result<TenantBytes> read_entitlements(StoreBackend& records, WallTime start_time
     ASSIGN_OR_RETURN(DaySlots slots, read_shared_slots(records, date));
     ASSIGN_OR_RETURN(const DaySlots group_slots, read_group_slots(records, date, group_names));
     for (const auto& [key, slot] : group_slots) slots[key] = std::max(slots[key], slot);
-    for (const auto& [key, slot] : slots) {
-      const WallTime slot_start(slot.first_s * 1s);
-      const WallTime slot_end(slot.last_s * 1s + 1s);
-      if (const Duration overlap = std::min(slot_end, end_time) - std::max(slot_start, start_time); overlap > 0s)
-        bytes[key.first] +=
-            static_cast<double>(slot.byte_count) * to_seconds(overlap) / to_seconds(slot_end - slot_start);
-    }
+    add_prorated_bytes(slots, {start_time, end_time}, bytes);
   }
   return bytes;
 }

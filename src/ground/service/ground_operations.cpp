@@ -16,15 +16,12 @@
 #include "fleet/documents/signed_document.hpp"
 #include "fleet/operations/command_queue.hpp"
 #include "fleet/operations/operations_json.hpp"
-#include "ground/ledger/release_protocol/history_event.hpp"
-#include "ground/releases/usage_report.hpp"
 #include "ground/service/fleet_metrics.hpp"
+#include "ground/service/ground_records.hpp"
 #include "ground/service/ledger_status.hpp"
-#include "ground/service/maintenance_scheduler.hpp"
 #include "ground/service/policy_publisher.hpp"
 #include "ground/service/store_caller.hpp"
 #include "ground/service/telemetry_backup.hpp"
-#include "ground/store/store_identity.hpp"
 #include "node/ground/store_supervisor.hpp"
 
 namespace crossflow {
@@ -48,15 +45,6 @@ Result<std::uint64_t> parse_command_id(const HttpRequest& request) {
   return make_error(ErrorCode::InvalidArgument, "the command ID is \"{}\"; expected 16 hexadecimal digits", text);
 }
 
-/// The store's periodic check comes too late for a volume that has just been unmounted, and so seems to be empty.
-Result<> access_present_store(DeliveryStore& store, const std::function<Result<>(StoreBackend&)>& access) {
-  return store.access_records([&](StoreBackend& backend) -> Result<> {
-    RETURN_IF_ERROR(access(backend));
-    ASSIGN_OR_RETURN(const bool is_present, has_store_format(backend));
-    return is_present ? Result<>() : make_error(ErrorCode::Unavailable, "{} holds no store", backend.get_location());
-  });
-}
-
 void cancel_in_ledger(StoreSupervisor& stores, const commands::Command& command,
                       const std::function<void(Result<LedgerState>)>& finish) {
   if (command.has_change_product()) {
@@ -70,6 +58,11 @@ void cancel_in_ledger(StoreSupervisor& stores, const commands::Command& command,
   });
 }
 
+std::unique_ptr<GroundRecords> open_ground_records(StoreSupervisor& stores, const RoleEnvironment& environment) {
+  return make_ledger_records(stores.get_store(), environment.configuration.store.locations,
+                             environment.node.credentials);
+}
+
 }  // namespace
 
 /// The handlers run on the connections' threads. They format copies, so that a large response does not stall the node.
@@ -78,12 +71,11 @@ struct GroundOperations::State {
   TaskQueue& tasks;
   StoreSupervisor& stores;
   FleetAgent& agent;
-  const std::vector<std::string> store_locations;
-  MaintenanceScheduler maintenance{store_locations, environment.credentials, TimePoint::clock::now()};
+  const std::unique_ptr<GroundRecords> ground_records;
   StoreCaller store_caller{tasks, environment.executor};
   WallClock wall_clock = read_wall_clock();
   FleetTable table{environment, wall_clock, TimePoint::clock::now()};
-  const StoreAccess access_store = std::bind_front(access_present_store, std::ref(stores.get_store()));
+  const StoreAccess access_store = std::bind_front(&GroundRecords::access_records, ground_records.get());
   PolicyPublisher policy_publisher{agent, access_store, store_caller, tasks, environment};
   TelemetryBackup telemetry_backup{table, access_store, environment.executor,
                                    environment.credentials.get_identity().name};
@@ -97,11 +89,9 @@ struct GroundOperations::State {
         [&](auto finish, TimePoint /*now*/) { queue.get_table().synchronize_log(finish); });
   }
 
-  /// The call makes the ground nodes refuse a restored store whose command log lacks the event.
   std::function<Result<>()> make_history_call(std::string_view event, std::uint64_t command_id) {
-    return [&store = stores.get_store(), name = fmt::format("{}/{:016x}", event, command_id)] {
-      return advance_history(store, /*store_index=*/0, name);
-    };
+    return std::bind_front(&GroundRecords::record_event, ground_records.get(),
+                           fmt::format("{}/{:016x}", event, command_id));
   }
 
   /// Records the event of a command that was confirmed after its submission had ended. Runs on the node's thread.
@@ -157,8 +147,8 @@ struct GroundOperations::State {
   }
 
   Result<HttpResponse> get_usage(const HttpRequest& request) {
-    const auto query = std::bind_front(query_usage_json, store_locations, request.find_parameter("since"),
-                                       request.find_parameter("until"));
+    const auto query = std::bind_front(&GroundRecords::read_usage, ground_records.get(),
+                                       request.find_parameter("since"), request.find_parameter("until"));
     return store_caller.run_call(query).map(make_json_response);
   }
 
@@ -168,17 +158,9 @@ struct GroundOperations::State {
                      get_number_parameter(request, "node_id", NodeId{0}, std::numeric_limits<NodeId>::max()));
     nlohmann::json response;
     WallTime latest_time;
-    for (std::size_t index = 0; index < stores.get_store().get_store_count(); ++index) {
-      const Result<WallTime> time = store_caller.run_call([&store = stores.get_store().get_store(index), id] {
-        Result<WallTime> found;
-        return access_present_store(store,
-                                    [&](StoreBackend& backend) -> Result<> {
-                                      found = find_latest_release_time(backend, id);
-                                      RETURN_IF_ERROR(found);
-                                      return {};
-                                    })
-            .and_then([&] { return found; });
-      });
+    for (std::size_t index = 0; index < ground_records->get_ledger_count(); ++index) {
+      const Result<WallTime> time = store_caller.run_call(
+          std::bind_front(&GroundRecords::find_latest_release_time, ground_records.get(), index, id));
       if (!time) response["store_error"] = time.error().message;
       latest_time = std::max(latest_time, time.value_or(WallTime()));
     }
@@ -241,7 +223,7 @@ struct GroundOperations::State {
 
   Result<std::vector<LedgerRecord>> find_decided_files(const FileKey& key) {
     RETURN_IF_ERROR(synchronize_log());  // A volume that has just been unmounted fails here.
-    return store_caller.run_call([&store = stores.get_store(), key] { return read_final_records(store, key); });
+    return store_caller.run_call(std::bind_front(&GroundRecords::read_final_records, ground_records.get(), key));
   }
 
   Result<HttpResponse> log_policy_change(const HttpRequest& request) {
@@ -325,7 +307,7 @@ struct GroundOperations::State {
 
 GroundOperations::GroundOperations(Node& node, StoreSupervisor& stores, const RoleEnvironment& environment)
     : state_(new State{make_operations_environment(node, environment.node), environment.tasks, stores,
-                       node.get_fleet_agent(), environment.configuration.store.locations}) {
+                       node.get_fleet_agent(), open_ground_records(stores, environment)}) {
   state_->table.set_rotation_check(std::bind_front(&CommandQueue::has_rotated_key, &state_->queue));
   state_->queue.update_targets(state_->table.get_snapshot(TimePoint::clock::now()));  // Before any command expires.
 }
@@ -352,14 +334,11 @@ void GroundOperations::add_routes(HttpRouter& router) {
   add_route("POST", "/v1/fleet/commands/{id}/withdraw", {}, &State::withdraw_command);
   add_route("POST", "/v1/fleet/policy-log", {}, &State::log_policy_change);
   add_route("POST", "/v1/fleet/uploads", {}, &State::add_upload_contents);
+  state_->ground_records->add_routes(router);
 }
 
 void GroundOperations::add_metrics_routes(HttpRouter& router) {
   router.add_route({"GET", "/metrics/fleet", {}, std::bind_front(&State::get_metrics, state_.get())});
-}
-
-EntitlementSample GroundOperations::sample_entitlements(TimePoint now) {
-  return state_->table.sample_entitlements(now);
 }
 
 void GroundOperations::add_faults(std::vector<ComponentFault>& faults) const {
@@ -375,7 +354,7 @@ void GroundOperations::refresh_state() {
   state_->record_late_confirmation();
   state_->policy_publisher.poll(snapshot.time);
   state_->telemetry_backup.poll(snapshot, state_->wall_clock);
-  state_->maintenance.poll(snapshot);
+  state_->ground_records->poll(snapshot, state_->table.sample_entitlements(snapshot.time));
 }
 
 }  // namespace crossflow

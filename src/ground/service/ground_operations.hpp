@@ -1,7 +1,6 @@
 // A ground node's view of the fleet, its queue of commands, and their API (docs/operations.md).
 #pragma once
 
-#include "base/core/entitlement_sample.hpp"
 #include "daemon/process/role_service.hpp"
 
 namespace crossflow {
@@ -19,8 +18,6 @@ class GroundOperations {
   /// Follows a step of the wall clock, and passes new satellites to the command log. Call it every few seconds.
   void refresh_state();
   void add_faults(std::vector<ComponentFault>& faults) const;
-  /// As FleetTable::sample_entitlements().
-  EntitlementSample sample_entitlements(TimePoint now);
 
  private:
   struct State;

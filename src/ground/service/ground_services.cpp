@@ -1,7 +1,6 @@
 #include "ground/service/ground_services.hpp"
 
 #include "fleet/telemetry/telemetry_reporter.hpp"
-#include "ground/releases/entitlements.hpp"
 #include "ground/service/ground_operations.hpp"
 #include "ground/service/store_locations.hpp"
 #include "ground/service/store_routes.hpp"
@@ -27,11 +26,9 @@ struct GroundService final : RoleService {
   void add_faults(std::vector<ComponentFault>& faults) const override {
     if (operations) operations->add_faults(faults);
   }
-  void prepare_telemetry(TelemetryInput& input, TimePoint now) override {
+  void prepare_telemetry(TelemetryInput& input, TimePoint /*now*/) override {
     input.wall_time = WallTime::clock::now();
-    if (!operations || !entitlements) return;
-    operations->refresh_state();
-    entitlements->add_sample(operations->sample_entitlements(now), WallTime::clock::now(), now);
+    if (operations) operations->refresh_state();
   }
 
   TaskQueue& tasks;
@@ -40,9 +37,7 @@ struct GroundService final : RoleService {
   std::unique_ptr<ReceiverObserver> observer;
 
   std::unique_ptr<Node> node;
-  // Both are nullopt on a station.
-  std::optional<GroundOperations> operations;
-  std::optional<EntitlementRecorder> entitlements;
+  std::optional<GroundOperations> operations;  // nullopt on a station.
 };
 
 }  // namespace
@@ -64,8 +59,6 @@ Result<std::unique_ptr<RoleService>> open_ground_service(const RoleEnvironment& 
   service->supervisor = &node->get_store_supervisor();
   service->node = std::move(node);
   service->operations.emplace(*service->node, *service->supervisor, environment);
-  service->entitlements.emplace(environment.configuration.store.locations.at(0),
-                                std::to_string(environment.node.credentials.get_identity().id));
   return service;
 }
 

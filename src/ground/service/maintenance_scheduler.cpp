@@ -1,16 +1,14 @@
 #include "ground/service/maintenance_scheduler.hpp"
 
-#include <cstdio>
-#include <cstdlib>
 #include <mutex>
 #include <set>
 #include <thread>
-#include <tuple>
 
 #include "base/crypto/credentials.hpp"
 #include "daemon/runtime/log.hpp"
 #include "fleet/operations/fleet_table.hpp"
 #include "ground/releases/record_maintenance.hpp"
+#include "ground/service/catalog_maintenance.hpp"
 
 namespace crossflow {
 namespace {
@@ -56,12 +54,7 @@ MaintenanceScheduler::~MaintenanceScheduler() {
   const auto is_running = [](const PeriodicJob& job) {
     return job.result.valid() && job.result.wait_for(0s) != std::future_status::ready;
   };
-  const auto exit_immediately = [](int exit_code, void* /*argument*/) {
-    std::ignore = std::fflush(nullptr);
-    std::_Exit(exit_code);
-  };
-  // Exit handlers and static destructors run in the reverse order of their registration.
-  if (is_running(index_update_) || is_running(compaction_)) ::on_exit(exit_immediately, nullptr);
+  if (is_running(index_update_) || is_running(compaction_)) skip_exit_handlers();
   const std::lock_guard lock(verifier_->mutex);
   verifier_->verifier = nullptr;
 }

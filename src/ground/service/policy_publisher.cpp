@@ -30,8 +30,8 @@ Result<> PolicyPublisher::publish_documents(const std::vector<Bytes>& documents)
                    tasks_.await_result<PolicyReplica>([&](TimePoint /*now*/) { return agent_.get_policy_replica(); }));
   const auto append_documents = [access_store = access_store_, replica, documents]() -> Result<PolicyLog::Decision> {
     PolicyLog::Decision decision;
-    const Result<> result = access_store([&](StoreBackend& backend) -> Result<> {
-      ASSIGN_OR_RETURN(decision, PolicyLog::append_documents(backend, replica, documents, draw_secure_seed()));
+    const Result<> result = access_store([&](RecordStore& store) -> Result<> {
+      ASSIGN_OR_RETURN(decision, PolicyLog::append_documents(store, replica, documents, draw_secure_seed()));
       return {};
     });
     if (!result) return make_error(ErrorCode::Unavailable, "{}", result.error().message);
@@ -80,8 +80,8 @@ void PolicyPublisher::add_faults(std::vector<ComponentFault>& faults) const {
 std::vector<Bytes> PolicyPublisher::read_documents() {
   PolicyLog log = log_;  // The position advances only if the store has also passed its check after the read.
   std::vector<Bytes> documents;
-  const Result<> result = access_store_([&](StoreBackend& backend) -> Result<> {
-    ASSIGN_OR_RETURN(documents, log.read_documents(backend));
+  const Result<> result = access_store_([&](RecordStore& store) -> Result<> {
+    ASSIGN_OR_RETURN(documents, log.read_documents(store));
     return {};
   });
   if (!result) return {};
@@ -92,9 +92,8 @@ std::vector<Bytes> PolicyPublisher::read_documents() {
 std::vector<Bytes> PolicyPublisher::log_voided_settings(const PolicyReplica& replica,
                                                         std::span<const Bytes> earlier_documents) const {
   PolicyLog::Decision decision;
-  const Result<> result = access_store_([&](StoreBackend& backend) -> Result<> {
-    ASSIGN_OR_RETURN(decision,
-                     PolicyLog::append_documents(backend, replica, {}, draw_secure_seed(), earlier_documents));
+  const Result<> result = access_store_([&](RecordStore& store) -> Result<> {
+    ASSIGN_OR_RETURN(decision, PolicyLog::append_documents(store, replica, {}, draw_secure_seed(), earlier_documents));
     return {};
   });
   return result ? std::move(decision.documents) : std::vector<Bytes>();

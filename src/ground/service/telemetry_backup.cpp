@@ -1,8 +1,6 @@
 #include "ground/service/telemetry_backup.hpp"
 
 #include "base/core/executor.hpp"
-#include "ground/store/store_backend.hpp"
-#include "ground/store/store_identity.hpp"
 
 namespace crossflow {
 namespace {
@@ -39,8 +37,8 @@ void TelemetryBackup::read_record() {
   executor_.submit_work(
       [this]() -> Result<std::string> {
         std::optional<std::string> text;
-        RETURN_IF_ERROR(access_store_([&](StoreBackend& backend) -> Result<> {
-          ASSIGN_OR_RETURN(text, backend.read_record(key_));
+        RETURN_IF_ERROR(access_store_([&](RecordStore& store) -> Result<> {
+          ASSIGN_OR_RETURN(text, store.read_record(key_));
           return {};
         }));
         return text.value_or("");
@@ -64,11 +62,7 @@ void TelemetryBackup::write_record(FleetSnapshot snapshot, const WallClock& wall
           summaries.nodes.push_back({node.name, node.summary, node.summary_time, std::move(details)});
         }
         const std::string text(as_string_view(encode_fleet_table(summaries, wall_clock)));
-        return access_store_([&](StoreBackend& backend) -> Result<> {
-          // `access_store_` reports an absent store only afterwards.
-          ASSIGN_OR_RETURN(const bool is_present, has_store_format(backend));
-          return is_present ? backend.replace_record(key_, text) : Result<>();
-        });
+        return access_store_([&](RecordStore& store) { return store.replace_record(key_, text); });
       },
       [this, identity_hash](const Result<>& result, TimePoint now) {
         next_call_time_ = now + (result ? kMinCallInterval : kRetryInterval);

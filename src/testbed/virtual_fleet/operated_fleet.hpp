@@ -53,14 +53,14 @@ struct OperatedFleet : VirtualTimeDriver {
   }
 
   /// Mounts the store again after it has lost power.
-  Result<> access_store(OperatedProcess& process, const std::function<Result<>(StoreBackend&)>& access) {
+  Result<> access_store(OperatedProcess& process, const RecordAccessor& access) {
     if (!process.reaches_store) return make_error(ErrorCode::Unavailable, "the store is unreachable");
     if (!process.store || process.store_file_system->is_killed()) {
       process.store.reset();
       process.store_file_system = store_disk.mount_file_system();
       ASSIGN_OR_RETURN(process.store, open_directory_backend(*process.store_file_system, "store", {.seed = random()}));
     }
-    return access(*process.store);
+    return access_backend_records(*process.store, access);
   }
 
   /// Cuts the node's power, calls `change_disk`, and starts the node with the same neighbors.

@@ -1,11 +1,8 @@
 #include "fleet/pages/operations/operations_page.hpp"
 
-#include <csignal>
-
 #include "api/client/http_client.hpp"
 #include "base/crypto/secure_random.hpp"
-#include "base/crypto/sha256.hpp"
-#include "base/text/text_file.hpp"
+#include "fleet/pages/common/access_token.hpp"
 #include "fleet/pages/common/page_assets.hpp"
 #include "fleet/pages/common/page_server.hpp"
 #include "fleet/pages/operations/command_routes.hpp"
@@ -21,9 +18,6 @@ constexpr char kScript[] =
     ;
 
 constexpr Duration kQueryTimeout = 10s;
-constexpr std::size_t kMinTokenLength = 32;
-constexpr std::size_t kMaxTokenFileBytes = 1024;
-constexpr int kStatusUnauthorized = 401;
 
 std::string draw_token() {
   Bytes bytes(kMinTokenLength / 2);
@@ -31,37 +25,13 @@ std::string draw_token() {
   return to_hex(bytes);
 }
 
-Result<std::string> read_token(const std::string& path) {
-  ASSIGN_OR_RETURN(std::string token, read_text_file(path, kMaxTokenFileBytes));
-  token.erase(token.find_last_not_of(" \t\r\n") + 1);
-  if (token.size() < kMinTokenLength ||
-      !std::ranges::all_of(token, [](char byte) { return byte > ' ' && byte <= '~'; })) {
-    return make_error(ErrorCode::InvalidArgument, "--token-file {} must hold one word of at least {} ASCII characters",
-                      path, kMinTokenLength);
-  }
-  using std::filesystem::perms;
-  if ((std::filesystem::status(path).permissions() & perms::others_read) != perms::none)
-    return make_error(ErrorCode::InvalidArgument, "every user can read --token-file {}; run chmod o-r on it", path);
-  return token;
-}
-
 /// The token travels in a header and not in a cookie, which a browser would also send for other sites and to other
-/// ports. Comparing hashes keeps the response time independent of the matching prefix.
+/// ports.
 HttpRoute require_token(HttpRoute route, const std::string& token) {
-  route.handler = [handler = std::move(route.handler), expected_hash = compute_sha256(as_byte_view("Bearer " + token))](
-                      const HttpRequest& request) -> Result<HttpResponse> {
-    if (compute_sha256(as_byte_view(request.get_header("Authorization"))) == expected_hash) return handler(request);
-    HttpResponse response = make_error_response({ErrorCode::Unauthenticated, "the access token is missing or wrong"});
-    response.status = kStatusUnauthorized;
-    response.headers.emplace_back("WWW-Authenticate", "Bearer");
-    return response;
+  route.handler = [handler = std::move(route.handler), token](const HttpRequest& request) {
+    return has_bearer_token(request, token) ? handler(request) : make_token_refusal();
   };
   return route;
-}
-
-bool is_loopback(const SocketAddress& address) {
-  const std::string text = to_string(address);
-  return text.starts_with("127.") || text.starts_with("[::1]:");
 }
 
 HttpRoute make_constant_route(const char* path, const char* content_type, std::string body) {
@@ -117,7 +87,8 @@ Result<> serve_operations_page(const FleetOptions& fleet, const OperationsPageOp
                       "--allow-commands needs a loopback --listen address, because the token is not encrypted; reach "
                       "the page through an SSH tunnel or a TLS proxy");
   }
-  ASSIGN_OR_RETURN(const std::string token, options.token_path.empty() ? draw_token() : read_token(options.token_path));
+  ASSIGN_OR_RETURN(const std::string token,
+                   options.token_path.empty() ? draw_token() : read_token_file(options.token_path));
   RETURN_IF_ERROR(check_ground_socket(fleet.socket_path));
   ASSIGN_OR_RETURN(std::vector<HttpRoute> routes, make_api_routes(fleet, options.allows_commands));
   for (HttpRoute& route : routes) route = require_token(route, token);
@@ -125,19 +96,10 @@ Result<> serve_operations_page(const FleetOptions& fleet, const OperationsPageOp
   routes.push_back(make_constant_route("/style.css", "text/css; charset=utf-8", get_common_style()));
   routes.push_back(make_constant_route("/script.js", "text/javascript; charset=utf-8", get_common_script() + kScript));
 
-  // The server's threads inherit the mask.
-  sigset_t stop_signals;
-  sigemptyset(&stop_signals);
-  for (const int number : {SIGINT, SIGTERM}) sigaddset(&stop_signals, number);
-  pthread_sigmask(SIG_BLOCK, &stop_signals, nullptr);
-  ASSIGN_OR_RETURN(const auto server, PageServer::start(address, std::move(routes), options.host_names));
-  if (!is_loopback(address)) fmt::print(stderr, "crossflow: warning: the token and the data are not encrypted\n");
-  // A browser never sends a URL's fragment, so the token appears in no proxy's log.
-  fmt::print("Operations page: {}{}\n", server->get_url(), options.token_path.empty() ? "#token=" + token : "");
-  std::fflush(stdout);
-  int signal_number = 0;
-  sigwait(&stop_signals, &signal_number);
-  return {};
+  return serve_until_signal(address, std::move(routes), options.host_names, [&](const std::string& url) {
+    // A browser never sends a URL's fragment, so the token appears in no proxy's log.
+    return fmt::format("Operations page: {}{}", url, options.token_path.empty() ? "#token=" + token : "");
+  });
 }
 
 }  // namespace crossflow

@@ -1,0 +1,47 @@
+// Named records that all ground nodes share: the logs of commands and policy, uploads and telemetry.
+#pragma once
+
+#include <functional>
+#include <optional>
+#include <vector>
+
+#include "base/core/error.hpp"
+
+namespace crossflow {
+
+class Database;
+class StoreBackend;
+
+/// Blocking. A key is a path with '/' as its separator.
+class RecordStore {
+ public:
+  virtual ~RecordStore() = default;
+
+  /// Fails with AlreadyExists. After Unavailable the record may still appear.
+  virtual Result<> create_record(const std::string& key, const std::string& text) = 0;
+  virtual Result<> replace_record(const std::string& key, const std::string& text) = 0;
+  virtual Result<std::optional<std::string>> read_record(const std::string& key) = 0;
+  virtual Result<bool> has_entry(const std::string& key) = 0;
+  /// Returns the sorted names of the direct children.
+  virtual Result<std::vector<std::string>> list_entries(const std::string& directory) = 0;
+  /// These succeed if there is nothing to remove.
+  virtual Result<> remove_record(const std::string& key) = 0;
+  virtual Result<> remove_directory(const std::string& directory) = 0;
+  /// Makes the records that are visible in `directory` durable, whoever created them.
+  virtual Result<> sync_records(const std::string& /*directory*/) { return {}; }
+  /// While this ID stays the same, a lost record may return by a restore that is in progress. nullopt if restores are
+  /// atomic.
+  virtual Result<std::optional<std::uint64_t>> read_store_id() { return std::nullopt; }
+};
+
+using RecordAccessor = std::function<Result<>(RecordStore&)>;
+/// Runs a function on the fleet's records. Blocking and thread-safe. Fails if their store is refused, or if it may have
+/// been absent while the function ran.
+using StoreAccess = std::function<Result<>(const RecordAccessor&)>;
+
+/// The table `documents`. A call fails with Unavailable until a ground node has accepted the database as its catalog.
+Result<> access_catalog_records(Database& database, const RecordAccessor& access);
+/// The records of a store that has its own ledger.
+Result<> access_backend_records(StoreBackend& backend, const RecordAccessor& access);
+
+}  // namespace crossflow

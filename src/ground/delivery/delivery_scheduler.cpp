@@ -1,0 +1,278 @@
+#include "ground/delivery/delivery_scheduler.hpp"
+
+#include "ground/delivery/product_delivery.hpp"
+#include "ground/delivery/products.hpp"
+
+namespace crossflow {
+namespace {
+
+constexpr Duration kPollInterval = 100ms;
+/// A further pass over new files finds those that another process has left.
+constexpr Duration kNewPassInterval = 10s;
+constexpr std::size_t kPageRowCount = 256;
+/// The limits for each size class, which bound the memory at about 1 GiB for one store.
+constexpr std::size_t kMaxJobCounts[] = {256, 16, 3, 2};
+constexpr std::size_t kMaxOtherJobCount = 32;
+
+}  // namespace
+
+DeliveryScheduler::DeliveryScheduler(OpenCatalog& catalog, DeliveryTable& table, DeliveryTargets targets,
+                                     SchedulerSettings settings)
+    : catalog_(catalog),
+      table_(table),
+      targets_(std::move(targets)),
+      settings_(std::move(settings)),
+      files_(table, catalog.stores, targets_, settings_.record_timeout) {}
+
+Result<bool> DeliveryScheduler::run_step(TimePoint now, WallTime wall_time) {
+  collect_jobs(now);
+  has_new_work_ = false;
+  // A full catalog queues nothing until files are removed, so the lanes run despite this error.
+  if (now >= poll_time_ || has_unqueued_releases_ || (!settings_.repeats_failures && jobs_.empty()))
+    poll_result_ = poll_catalog(now);
+  if (!reader_) return poll_result_.map([] { return true; });
+  const auto is_idle = [&] {
+    return !has_unqueued_releases_ &&
+           std::ranges::all_of(lanes_, [](const auto& entry) { return entry.second.is_idle(); });
+  };
+  if (!settings_.repeats_failures && is_idle()) {
+    // A job can create work for another lane, so the passes repeat until they start none.
+    if (!std::exchange(has_started_jobs_, false)) return poll_result_.map([] { return false; });
+    for (auto& [key, lane] : lanes_) lane.pass_time = TimePoint::min();
+  }
+  start_passes(now);
+  if (const Result<> result = fill_lanes(*reader_, wall_time); !result) {
+    reader_.reset();
+    poll_result_ = result;
+    return tl::make_unexpected(result.error());
+  }
+  start_jobs(*reader_);
+  if (!settings_.repeats_failures) {
+    has_new_work_ |= is_idle();
+    return true;
+  }
+  return poll_result_.map([&] { return !is_idle(); });
+}
+
+void DeliveryScheduler::wait_for_work(Duration timeout) {
+  std::unique_lock lock(mutex_);
+  job_ended_.wait_for(lock, timeout, [&] { return has_new_work_ || !ended_jobs_.empty(); });
+}
+
+Result<> DeliveryScheduler::poll_catalog(TimePoint now) {
+  poll_time_ = now + kPollInterval;
+  has_unqueued_releases_ = false;
+  const std::int64_t previous_epoch = reader_ ? reader_->get_epoch() : 0;
+  reader_.reset();
+  ASSIGN_OR_RETURN(reader_, catalog_.start_query());
+  add_lanes(*reader_);
+  ASSIGN_OR_RETURN(has_unqueued_releases_, settings_.follows_log ? table_.enqueue_releases(*reader_) : false);
+  has_new_work_ |= has_unqueued_releases_;
+  for (auto& [key, lane] : lanes_) {
+    if (lane.kind != LaneKind::New) continue;
+    if (reader_->get_epoch() != previous_epoch) lane.position = {0, 0};  // A restore reuses sequence numbers.
+    if (has_unqueued_releases_ && !lane.position.empty()) lane.is_at_end = false;
+  }
+  return {};
+}
+
+void DeliveryScheduler::add_lanes(const CatalogReader& reader) {
+  const auto add_lane = [&](LaneKind kind, std::int64_t store_id, std::size_t size_class, std::size_t max_job_count) {
+    lanes_.try_emplace(
+        {kind, store_id, size_class},
+        Lane{kind, store_id, size_class, std::clamp<std::size_t>(settings_.thread_count, 1, max_job_count)});
+  };
+  add_lane(LaneKind::ProductCompletion, 0, 0, kMaxOtherJobCount);
+  if (settings_.follows_log) add_lane(LaneKind::ProductTimeout, 0, 0, kMaxOtherJobCount);
+  for (const auto& [store_id, location] : reader.get_store_locations()) {
+    if (settings_.content_retention) add_lane(LaneKind::Removal, store_id, 0, kMaxOtherJobCount);
+    for (std::size_t size_class = 0; settings_.follows_log && size_class < std::size(kMaxJobCounts); ++size_class) {
+      add_lane(LaneKind::New, store_id, size_class, kMaxJobCounts[size_class]);
+      add_lane(LaneKind::Retry, store_id, size_class, (kMaxJobCounts[size_class] + 1) / 2);
+    }
+  }
+}
+
+void DeliveryScheduler::start_passes(TimePoint now) {
+  // A queued file may belong to a product that seems overdue. The query itself excludes those with a new file.
+  const bool may_time_out = !has_unqueued_releases_ && std::ranges::all_of(lanes_, [](const auto& entry) {
+    const Lane& lane = entry.second;
+    return lane.kind != LaneKind::Retry || (lane.is_idle() && !lane.position.empty());
+  });
+  for (auto& [key, lane] : lanes_) {
+    if (now < lane.pass_time || !lane.is_at_end || (lane.kind == LaneKind::ProductTimeout && !may_time_out)) continue;
+    if (!std::exchange(lane.has_found_rows, false)) lane.backoff.reset_delay();
+    const Duration interval = lane.kind == LaneKind::New ? kNewPassInterval : lane.backoff.take_delay();
+    lane.pass_time = settings_.repeats_failures ? now + interval : TimePoint::max();
+    lane.position = {0, lane.kind <= LaneKind::ProductCompletion ? SqlValue("") : SqlValue(0)};
+    lane.is_at_end = false;
+    has_started_jobs_ |= lane.kind == LaneKind::Retry && !may_time_out;
+  }
+}
+
+Statement DeliveryScheduler::make_query(const Lane& lane, WallTime wall_time) const {
+  static const std::string kFileQuery = DeliveryTable::make_query(
+      "queue = $6 AND deliveries.store_id = $7 AND size_class = $8 AND (ready_time, deliveries.sequence) > ($2, $3)"
+      " AND ready_time <= $4 ORDER BY ready_time, deliveries.sequence LIMIT $5");
+  const auto make_statement = [&](std::string sql, Duration age, const char* queue = "") {
+    const std::int64_t time = to_unix_microseconds(std::max(wall_time - age, WallTime()));
+    return Statement{std::move(sql),
+                     {table_.get_tenant(), lane.position[0], lane.position[1], time, kPageRowCount, queue,
+                      lane.store_id, lane.size_class}};
+  };
+  switch (lane.kind) {
+    case LaneKind::ProductTimeout:
+      return make_statement(
+          "SELECT last_release_time, product FROM delivery_products WHERE tenant = $1 AND event = 'none'"
+          " AND (last_release_time, product) > ($2, $3) AND last_release_time <= $4 AND NOT EXISTS (SELECT 1 FROM "
+          "deliveries"
+          " WHERE tenant = $1 AND product = delivery_products.product AND product <> '' AND queue || '' = 'new')"
+          " ORDER BY last_release_time, product LIMIT $5",
+          settings_.product_timeout);
+    case LaneKind::ProductCompletion:
+      return make_statement(
+          "SELECT 0, product FROM delivery_products WHERE tenant = $1 AND product > $3 AND event <> 'completed'"
+          " AND arrival_count >= file_count AND arrival_count > checked_count ORDER BY product LIMIT $5",
+          0s);
+    case LaneKind::Removal:
+      return make_statement(kFileQuery, *settings_.content_retention, "removal");
+    default:
+      return make_statement(kFileQuery, 0s, lane.kind == LaneKind::New ? "new" : "retry");
+  }
+}
+
+Result<> DeliveryScheduler::fill_lanes(const CatalogReader& reader, WallTime wall_time) {
+  std::vector<Lane*> lanes;
+  Statements statements;
+  for (auto& [key, lane] : lanes_) {
+    if (lane.is_at_end || lane.rows.size() >= lane.max_job_count) continue;
+    lanes.push_back(&lane);
+    statements.push_back(make_query(lane, wall_time));
+  }
+  if (lanes.empty()) return {};
+  ASSIGN_OR_RETURN(StatementResults results, reader.run_read(std::move(statements)));
+  for (std::size_t index = 0; index < lanes.size(); ++index) {
+    Lane& lane = *lanes[index];
+    lane.is_at_end = results[index].rows.size() < kPageRowCount;
+    has_new_work_ |= !lane.is_at_end;
+    for (SqlRow& row : results[index].rows) {
+      lane.position = {row[0], row[1]};
+      lane.has_found_rows = true;
+      if (blocked_keys_.insert(row[1].get_variant()).second) lane.rows.push_back(std::move(row));
+    }
+  }
+  return {};
+}
+
+void DeliveryScheduler::start_jobs(const CatalogReader& reader) {
+  for (auto& [key, lane] : lanes_) {
+    for (; !lane.rows.empty() && lane.job_count < lane.max_job_count; lane.rows.pop_front()) {
+      const auto job = jobs_.insert(jobs_.end(), {&lane, lane.rows.front()[1].get_variant()});
+      const auto run = [this, job, reader, kind = lane.kind, row = std::move(lane.rows.front())] {
+        job->has_succeeded = run_job(reader, kind, row);
+        const std::lock_guard lock(mutex_);
+        ended_jobs_.push_back(job);
+        job_ended_.notify_one();
+      };
+      ++lane.job_count;
+      has_started_jobs_ = true;
+      try {
+        if (settings_.thread_count > 0) job->thread = std::jthread(run);
+      } catch (const std::system_error&) {
+        lane.max_job_count = lane.job_count;  // The process has reached its limit of threads.
+      }
+      if (!job->thread.joinable()) run();
+    }
+  }
+}
+
+void DeliveryScheduler::collect_jobs(TimePoint now) {
+  std::unique_lock lock(mutex_);
+  const auto ended_jobs = std::exchange(ended_jobs_, {});
+  lock.unlock();
+  for (const auto& job : ended_jobs) {
+    Lane& lane = *job->lane;
+    --lane.job_count;
+    if (job->has_succeeded || settings_.repeats_failures) blocked_keys_.erase(job->key);
+    // A success suggests that an outage has ended.
+    if (job->has_succeeded && settings_.repeats_failures && lane.kind != LaneKind::New) {
+      lane.backoff.reset_delay();
+      lane.pass_time = std::min(lane.pass_time, now + lane.backoff.get_delay());
+    }
+    jobs_.erase(job);
+  }
+  // The backoff of a rejected event must not delay another product.
+  if (settings_.repeats_failures && has_delivered_member_.exchange(false)) {
+    TimePoint& pass_time = lanes_.at({LaneKind::ProductCompletion, 0, 0}).pass_time;
+    pass_time = std::min(pass_time, now + 1s);
+  }
+}
+
+bool DeliveryScheduler::run_job(const CatalogReader& reader, LaneKind kind, const SqlRow& row) {
+  if (kind <= LaneKind::ProductCompletion) {
+    const std::string& product = row[1].get_text();
+    const auto event = announce_product(reader, table_, targets_, product, kind == LaneKind::ProductTimeout);
+    if (!event) settings_.report_failure("product", product, event.error());
+    if (event && *event) settings_.report_product(product, **event);
+    return event.has_value();
+  }
+  Result<DeliveryRow> delivery = DeliveryTable::parse_delivery(reader, row);
+  const Result<bool> result = delivery.and_then([&](DeliveryRow& parsed) -> Result<bool> {
+    if (kind != LaneKind::Removal) return deliver_file(parsed);
+    // The path of a lost release may belong to a later release of its file ID.
+    if (parsed.release.outcome != FileOutcome::Lost) RETURN_IF_ERROR(catalog_.stores.remove_release(parsed.release));
+    return table_.change_queue(parsed, "removal", {}).map([] { return true; });
+  });
+  if (result) return *result;
+  settings_.report_failure(kind == LaneKind::Removal ? "removal" : "",
+                           delivery ? delivery->release.record.key.file.file_id : "*", result.error());
+  return false;
+}
+
+Result<bool> DeliveryScheduler::deliver_file(DeliveryRow& delivery) {
+  const auto location = files_.deliver_file(delivery);
+  if (!location) {
+    std::ignore = table_.change_queue(delivery, "new", "retry");  // Otherwise the next pass over new files finds it.
+    return tl::make_unexpected(location.error());
+  }
+  if (find_product(*delivery.release.record.release)) has_delivered_member_ = true;
+  if (*location) settings_.report_delivery(delivery.release.record, **location);
+  return delivery.state >= DeliveryState::Finished;
+}
+
+Result<> DeliveryScheduler::deliver_named_file(const std::string& file_id, bool should_repeat) {
+  ASSIGN_OR_RETURN(const CatalogReader reader, catalog_.start_query());
+  ASSIGN_OR_RETURN(const ListedRelease release, find_release(reader, {table_.get_tenant(), file_id}));
+  // A file whose content has been removed would stay in the queue.
+  const auto check_content = [&] {
+    return targets_.destination == nullptr ? Result<>() : catalog_.stores.open_release(release).map([](auto&&) {});
+  };
+  ASSIGN_OR_RETURN(std::optional<DeliveryRow> delivery, table_.find_delivery(reader, file_id));
+  const bool needs_restart = delivery && (should_repeat || delivery->state == DeliveryState::Abandoned);
+  if (!delivery || needs_restart) RETURN_IF_ERROR(check_content());
+  if (!delivery) {
+    ASSIGN_OR_RETURN(delivery, table_.enqueue_file(reader, file_id));
+  }
+  if (needs_restart || should_repeat) {
+    RETURN_IF_ERROR(files_.discard_copy(delivery->copy));
+    ASSIGN_OR_RETURN(const bool is_restarted, table_.restart_delivery(*delivery, should_repeat));
+    if (!is_restarted)
+      return make_error(ErrorCode::Unavailable, "another process is delivering {}; repeat the command", file_id);
+  }
+  if (const Result<bool> result = deliver_file(*delivery); !result)
+    settings_.report_failure("", file_id, result.error());
+  return {};
+}
+
+Result<> DeliveryScheduler::abandon_named_file(const std::string& file_id) {
+  ASSIGN_OR_RETURN(const CatalogReader reader, catalog_.start_query());
+  RETURN_IF_ERROR(validate_file_id(file_id));
+  ASSIGN_OR_RETURN(DeliveryRow delivery, table_.enqueue_file(reader, file_id));
+  if (delivery.state >= DeliveryState::Finished) return {};
+  const DeliveryCopy copy = delivery.copy;
+  ASSIGN_OR_RETURN(const bool is_abandoned, table_.set_state(delivery, DeliveryState::Abandoned, copy));
+  if (is_abandoned) return files_.discard_copy(copy);
+  return make_error(ErrorCode::Unavailable, "another process is delivering {}; repeat the command", file_id);
+}
+
+}  // namespace crossflow

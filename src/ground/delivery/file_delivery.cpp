@@ -1,0 +1,154 @@
+#include "ground/delivery/file_delivery.hpp"
+
+#include <thread>
+
+#include "ground/delivery/product_delivery.hpp"
+#include "ground/queries/release_output.hpp"
+
+namespace crossflow {
+namespace {
+
+/// An earlier try's copy, and then one for each candidate path.
+constexpr int kMaxCopyCount = 4;
+
+}  // namespace
+
+Result<std::optional<std::string>> FileDelivery::deliver_file(DeliveryRow& delivery) {
+  const LedgerRecord& record = delivery.release.record;
+  if (delivery.state >= DeliveryState::Finished) return std::nullopt;
+  if (delivery.release.outcome == FileOutcome::Unresolved)
+    return make_error(ErrorCode::NotFound, "its publication is unresolved; see 'crossflow store show'");
+  if (delivery.release.outcome != FileOutcome::Release) {
+    RETURN_IF_ERROR(discard_copy(delivery.copy));
+    RETURN_IF_ERROR(table_.set_state(delivery, DeliveryState::Abandoned, {}));
+    return std::nullopt;
+  }
+  if (Destination* const destination = targets_.destination) {
+    ASSIGN_OR_RETURN(const bool is_copied, copy_file(delivery));
+    if (is_copied && delivery.copy.destination == destination->get_location())
+      destination->remove_tombstone(delivery.copy.handle);
+    destination->close_copies(get_copy_tag(record));
+    if (!is_copied) return std::nullopt;
+  }
+  std::string location =
+      delivery.state == DeliveryState::Published ? delivery.copy.get_location() : delivery.release.get_location();
+  if (targets_.send_event) {
+    std::string subject = record.key.file.tenant + "/" + record.key.file.file_id;
+    for (std::int64_t count = 0; count < delivery.repetition_count; ++count) subject += "/again";
+    RETURN_IF_ERROR(targets_.send_event("file.delivered", subject, record.release->release_time,
+                                        encode_located_record(record, location)));
+  }
+  ASSIGN_OR_RETURN(const bool is_finished, table_.finish_delivery(delivery, location, make_arrival_statement(record)));
+  return is_finished ? std::optional(std::move(location)) : std::nullopt;
+}
+
+Result<> FileDelivery::discard_copy(const DeliveryCopy& copy) const {
+  Destination* const destination = targets_.destination;
+  if (destination == nullptr || copy.handle.empty() || copy.destination != destination->get_location()) return {};
+  return destination->discard_copy(copy.path, copy.handle);
+}
+
+Result<> FileDelivery::stop_publications() {
+  is_stopping_ = true;
+  if (publication_count_ == 0) return {};
+  return make_error(ErrorCode::Unavailable, "the catalog has yet to record the running publications");
+}
+
+Result<bool> FileDelivery::copy_file(DeliveryRow& delivery) {
+  for (int copy_count = 0; delivery.state != DeliveryState::Published; ++copy_count) {
+    if (copy_count == kMaxCopyCount)
+      return make_error(ErrorCode::Conflict, "{} has refused {} copies", targets_.destination->get_location(),
+                        copy_count);
+    std::unique_ptr<File> content;
+    PathReservation path;
+    if (delivery.state == DeliveryState::Waiting) {
+      ASSIGN_OR_RETURN(content, stores_.open_release(delivery.release));
+      ASSIGN_OR_RETURN(path, paths_.select_path(*targets_.destination, delivery.release.record));
+      ASSIGN_OR_RETURN(const bool is_staged, stage_copy(delivery, *path, *content));
+      if (!is_staged) return false;
+    } else {
+      path = paths_.reserve_path(delivery.copy.path);
+    }
+    ++publication_count_;
+    Result<bool> result = is_stopping_ ? make_error(ErrorCode::Unavailable, "the process is stopping")
+                                       : publish_copy(delivery, content.get());
+    --publication_count_;
+    if (result != true) return result;
+  }
+  return true;
+}
+
+Result<bool> FileDelivery::stage_copy(DeliveryRow& delivery, const std::string& path, File& content) {
+  Destination& destination = *targets_.destination;
+  const LedgerRecord& record = delivery.release.record;
+  DeliveryCopy copy{destination.get_location(), path};
+  if (destination.can_write_directly(record.release->size))
+    return table_.set_state(delivery, DeliveryState::Staged, copy);
+  const DeliveryCopy earlier_copy = delivery.copy;
+  if (destination.can_resume() && !earlier_copy.handle.empty() && earlier_copy.get_location() == copy.get_location()) {
+    copy = earlier_copy;
+  } else {
+    // The handle is recorded first, so that a later try finds what a crash leaves behind.
+    if (destination.can_resume()) RETURN_IF_ERROR(discard_copy(earlier_copy));
+    ASSIGN_OR_RETURN(copy.handle, destination.start_copy(path, get_copy_tag(record)));
+    const Result<bool> is_recorded = table_.set_state(delivery, DeliveryState::Waiting, copy);
+    if (is_recorded != true) {
+      std::ignore = discard_copy(copy);
+      return is_recorded;
+    }
+  }
+  const Result<std::string> staged_handle = destination.stage_copy(path, copy.handle, content, *record.release);
+  if (!staged_handle) {
+    const ErrorCode code = staged_handle.error().code;
+    const bool is_resumable =
+        destination.can_resume() && (code == ErrorCode::Unavailable || code == ErrorCode::Unauthenticated);
+    if (!is_resumable && discard_copy(copy) && destination.can_resume())
+      RETURN_IF_ERROR(table_.set_state(delivery, DeliveryState::Waiting, {}));
+    return tl::make_unexpected(staged_handle.error());
+  }
+  // Of two processes with copies of their own, the first to finish wins, so neither can keep the other from finishing.
+  const std::string started_handle = std::exchange(copy.handle, *staged_handle);
+  ASSIGN_OR_RETURN(const bool has_won,
+                   table_.set_state(delivery, DeliveryState::Staged, copy, !destination.can_resume()));
+  if (destination.can_resume()) return has_won;
+  if (!has_won) return discard_copy(copy).map([] { return false; });
+  if (earlier_copy.handle.empty()) return true;
+  std::ignore = discard_copy(earlier_copy);
+  for (const std::string& handle : destination.list_copies(get_copy_tag(record))) {
+    if (handle != started_handle) std::ignore = destination.discard_copy(path, handle);
+  }
+  return true;
+}
+
+Result<bool> FileDelivery::expose_copy(const DeliveryRow& delivery, File* content) {
+  Destination& destination = *targets_.destination;
+  const DeliveryCopy& copy = delivery.copy;
+  const ReleaseInfo& release = *delivery.release.record.release;
+  if (copy.destination != destination.get_location()) return false;
+  if (!copy.handle.empty()) {
+    ASSIGN_OR_RETURN(const CopyOutcome outcome, destination.publish_copy(copy.path, copy.handle));
+    if (outcome == CopyOutcome::Published) return true;
+    RETURN_IF_ERROR(discard_copy(copy));
+  } else if (content != nullptr) {
+    ASSIGN_OR_RETURN(const bool is_written, destination.write_directly(copy.path, *content, release));
+    if (is_written) return true;
+  }
+  // The file at the path may come from an earlier try, or from a request whose reply was lost.
+  return destination.has_content(copy.path, release);
+}
+
+Result<bool> FileDelivery::publish_copy(DeliveryRow& delivery, File* content) {
+  ASSIGN_OR_RETURN(const bool is_published, expose_copy(delivery, content));
+  return is_published ? record_publication(delivery) : table_.set_state(delivery, DeliveryState::Waiting, {});
+}
+
+Result<bool> FileDelivery::record_publication(DeliveryRow& delivery) {
+  Result<bool> result = table_.set_state(delivery, DeliveryState::Published, delivery.copy);
+  for (Duration waited{}; !result && waited < record_timeout_; waited += 200ms) {
+    std::this_thread::sleep_for(200ms);
+    result = table_.set_state(delivery, DeliveryState::Published, delivery.copy);
+  }
+  return result;
+}
+
+}  // namespace crossflow

@@ -1,0 +1,108 @@
+#include "ground/queries/catalog_reader.hpp"
+
+#include "base/crypto/secure_random.hpp"
+
+namespace crossflow {
+namespace {
+
+constexpr char kReadState[] = "SELECT epoch, is_recovered FROM catalog_state";
+
+Result<> check_presence(BlobStore& store) {
+  ASSIGN_OR_RETURN(const auto format, store.read_record("format"));
+  if (format) return {};
+  return make_error(ErrorCode::Unavailable, "{} holds no delivery store; check its volume", store.get_location());
+}
+
+tl::unexpected<Error> make_recovery_error(const Database& database) {
+  return make_error(ErrorCode::Unavailable, "catalog {} may be incomplete until a ground node has recovered it",
+                    database.get_name());
+}
+
+}  // namespace
+
+StoreSet::StoreSet(Opener open_store) : open_store_(std::move(open_store)) {
+  if (!open_store_)
+    open_store_ = [](const std::string& location) { return open_blob_store(location, {.seed = draw_secure_seed()}); };
+}
+
+Result<BlobStore*> StoreSet::get_store(const std::string& location) {
+  const std::lock_guard lock(mutex_);
+  std::unique_ptr<BlobStore>& store = stores_[location];
+  if (!store) {
+    ASSIGN_OR_RETURN(store, open_store_(location));
+  }
+  return store.get();
+}
+
+Result<std::unique_ptr<File>> StoreSet::open_release(const ListedRelease& release) {
+  ASSIGN_OR_RETURN(BlobStore* const store, get_store(release.store_location));
+  auto file = store->open_release(release.record.path);
+  if (!file && file.error().code == ErrorCode::NotFound) RETURN_IF_ERROR(check_presence(*store));
+  return file;
+}
+
+Result<> StoreSet::remove_release(const ListedRelease& release) {
+  ASSIGN_OR_RETURN(BlobStore* const store, get_store(release.store_location));
+  RETURN_IF_ERROR(store->remove_release({release.record.key.file, release.record.attempt_id}));
+  return store->is_remote() ? Result<>() : check_presence(*store);
+}
+
+Result<CatalogReader> CatalogReader::open(Database& database, StoreSet& stores, const StoreLocations& locations) {
+  ASSIGN_OR_RETURN(const StatementResults results,
+                   database.run_read({{kReadState}, {"SELECT store_id, location, lineage_id FROM stores ORDER BY 1"}}));
+  if (results[0].rows.empty() || results[0].rows[0][1] == 0 || results[1].rows.empty())
+    return make_recovery_error(database);
+  CatalogReader reader(database, stores);
+  reader.epoch_ = results[0].rows[0][0].get_integer();
+  reader.lineage_id_ = results[1].rows[0][2].get_integer();
+  for (const SqlRow& row : results[1].rows) {
+    const auto replacement = locations.find(row[0].get_integer());
+    reader.locations_[row[0].get_integer()] = replacement != locations.end() ? replacement->second : row[1].get_text();
+  }
+  return reader;
+}
+
+Result<StatementResults> CatalogReader::run_read(Statements statements) const {
+  statements.push_back({kReadState});
+  ASSIGN_OR_RETURN(StatementResults results, database_->run_read(statements));
+  if (results.back().rows != std::vector<SqlRow>{SqlRow{epoch_, 1}}) return make_recovery_error(*database_);
+  results.pop_back();
+  return results;
+}
+
+Result<std::vector<SqlRow>> CatalogReader::read_rows(Statement statement) const {
+  ASSIGN_OR_RETURN(StatementResults results, run_read({std::move(statement)}));
+  return std::move(results[0].rows);
+}
+
+Result<std::vector<std::string>> CatalogReader::select_tenants(const std::optional<std::string>& tenant) const {
+  if (tenant) return validate_tenant_name(*tenant).map([&] { return std::vector{*tenant}; });
+  ASSIGN_OR_RETURN(const auto rows, read_rows({"SELECT tenant FROM tenants ORDER BY tenant"}));
+  std::vector<std::string> tenants;
+  for (const SqlRow& row : rows) tenants.push_back(row[0].get_text());
+  return tenants;
+}
+
+Result<ListedRelease> CatalogReader::parse_release(const SqlRow& row) const {
+  ASSIGN_OR_RETURN(FileRow file, parse_file_row(row));
+  ListedRelease release{.record = std::move(file.record), .outcome = file.outcome};
+  LedgerRecord& record = release.record;
+  if (!record.release) return release;
+  const auto location = locations_.find(static_cast<std::int64_t>(record.store_index));
+  if (location == locations_.end())
+    return make_error(ErrorCode::Unavailable, "store {} was added during this query; repeat it", record.store_index);
+  ASSIGN_OR_RETURN(const BlobStore* const store, stores_->get_store(location->second));
+  release.store_location = store->get_location();
+  record.path = store->get_release_path({record.key.file, record.attempt_id}, record.release->name);
+  return release;
+}
+
+Statement CatalogReader::make_log_query(const std::string& tenant, std::int64_t sequence, std::size_t max_count) {
+  static const std::string kQuery = fmt::format(
+      "SELECT {}, sequence FROM {} JOIN releases ON releases.file_number = files.file_number"
+      " WHERE releases.tenant = $1 AND sequence > $2 AND sequence <= $2 + $3 ORDER BY sequence",
+      kFileColumns, kFileTables);
+  return {kQuery, {tenant, sequence, max_count}};
+}
+
+}  // namespace crossflow

@@ -1,0 +1,22 @@
+// The text form of the messages of cursors.proto.
+#pragma once
+
+#include "base/core/bytes.hpp"
+#include "ground/queries/cursors.pb.h"
+
+namespace crossflow {
+
+inline std::string encode_cursor(const auto& cursor) { return to_hex(as_byte_view(cursor.SerializeAsString())); }
+
+/// An empty `text` gives the default message. Any other must give one for which `is_valid` returns true.
+template <typename Cursor>
+Result<Cursor> parse_cursor(std::string_view text, const auto& is_valid) {
+  Cursor cursor;
+  const Result<Bytes> bytes = parse_hex(text);
+  if (text.empty() || (bytes && cursor.ParseFromString(std::string(as_string_view(*bytes))) && is_valid(cursor)))
+    return cursor;
+  return make_error(ErrorCode::InvalidArgument,
+                    "the cursor is damaged, or belongs to another kind of listing or store");
+}
+
+}  // namespace crossflow

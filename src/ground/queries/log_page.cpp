@@ -1,0 +1,102 @@
+// Lists releases in the order of their tenants' logs.
+#include "ground/queries/cursor_text.hpp"
+#include "ground/queries/release_query.hpp"
+
+namespace crossflow {
+namespace {
+
+using cursors::LogCursor;
+
+/// Moves each position before the releases that the recoveries since the cursor's epoch may have renumbered.
+Result<> advance_epoch(const CatalogReader& catalog, LogCursor& cursor) {
+  if (cursor.lineage_id() != catalog.get_lineage_id()) {
+    cursor.clear_positions();
+  } else if (cursor.epoch() > catalog.get_epoch()) {
+    return make_error(ErrorCode::Unavailable, "the cursor is newer than the catalog, which a ground node must recover");
+  } else if (cursor.epoch() < catalog.get_epoch()) {
+    for (auto& [tenant, position] : *cursor.mutable_positions()) {
+      ASSIGN_OR_RETURN(const auto rows,
+                       catalog.read_rows({"SELECT MIN(COALESCE(last_sequence, 0)) FROM epochs"
+                                          " LEFT JOIN cursor_limits ON tenant = $1"
+                                          " AND cursor_limits.epoch = epochs.epoch WHERE epochs.epoch > $2",
+                                          {tenant, cursor.epoch()}}));
+      position.set_sequence(std::min(position.sequence(), rows[0][0].get_integer()));
+    }
+  }
+  cursor.set_lineage_id(catalog.get_lineage_id());
+  cursor.set_epoch(catalog.get_epoch());
+  return {};
+}
+
+/// Gives a position to each tenant that can have one. Returns the number of later releases of those that have any.
+Result<std::map<std::string, std::size_t>> count_unread_releases(const CatalogReader& catalog, LogCursor& cursor,
+                                                                 const std::vector<std::string>& tenants) {
+  static const std::string kQuery = fmt::format("SELECT {}, {}", kStartSequenceSql, kLastSequenceSql);
+  auto& positions = *cursor.mutable_positions();
+  Statements statements;
+  for (const std::string& tenant : tenants)
+    statements.push_back({kQuery, {tenant, positions.contains(tenant) ? 0 : cursor.start_time()}});
+  ASSIGN_OR_RETURN(const StatementResults results, catalog.run_read(std::move(statements)));
+  std::map<std::string, std::size_t> counts;
+  for (std::size_t index = 0; index < tenants.size(); ++index) {
+    const std::string& tenant = tenants[index];
+    const SqlValue& start_sequence = results[index].rows[0][0];
+    const std::int64_t last_sequence = results[index].rows[0][1].get_integer();
+    if (start_sequence.is_null()) continue;
+    if (!positions.contains(tenant)) {
+      positions[tenant].set_sequence(start_sequence.get_integer());
+      positions[tenant].set_start_sequence(last_sequence);
+    }
+    if (last_sequence > positions[tenant].sequence()) counts[tenant] = last_sequence - positions[tenant].sequence();
+  }
+  return counts;
+}
+
+}  // namespace
+
+Result<ReleasePage> read_log_page(const CatalogReader& catalog, const ReleaseQuery& query) {
+  const ReleaseFilter& filter = query.filter;
+  if (filter.period.end_time != WallTime::max())
+    return make_error(ErrorCode::InvalidArgument, "a listing in the order of the log cannot have an end time");
+  ASSIGN_OR_RETURN(LogCursor cursor, parse_cursor<LogCursor>(query.cursor, [](const LogCursor& parsed) {
+                     return parsed.epoch() > 0 && std::ranges::all_of(parsed.positions(), [](const auto& entry) {
+                              return entry.second.sequence() >= 0;
+                            });
+                   }));
+  RETURN_IF_ERROR(advance_epoch(catalog, cursor));
+  // An age such as 1h gives a later time in each run, which must not skip what has arrived between the runs.
+  const std::int64_t start_time = to_unix_microseconds(filter.period.start_time);
+  if (query.cursor.empty() || (start_time > 0 && start_time < cursor.start_time())) cursor.set_start_time(start_time);
+  ASSIGN_OR_RETURN(const auto tenants, catalog.select_tenants(filter.tenant));
+  ASSIGN_OR_RETURN(const auto unread_counts, count_unread_releases(catalog, cursor, tenants));
+
+  ReleasePage page;
+  Statements statements;
+  std::size_t remaining_count = query.max_count;
+  for (const auto& [tenant, unread_count] : unread_counts) {
+    const std::size_t tenant_count = unread_counts.size() - statements.size();
+    const std::size_t count = std::min(unread_count, (remaining_count + tenant_count - 1) / tenant_count);
+    statements.push_back(CatalogReader::make_log_query(tenant, cursor.positions().at(tenant).sequence(), count));
+    remaining_count -= count;
+    page.has_more |= count < unread_count;
+  }
+  ASSIGN_OR_RETURN(const StatementResults results,
+                   statements.empty() ? StatementResults() : catalog.run_read(std::move(statements)));
+  for (const StatementResult& result : results) {
+    for (const SqlRow& row : result.rows) {
+      ASSIGN_OR_RETURN(ListedRelease listed, catalog.parse_release(row));
+      LogCursor::Position& position = cursor.mutable_positions()->at(listed.record.key.file.tenant);
+      position.set_sequence(row.back().get_integer());
+      // An unresolved release may yet count as published, and the cursor passes it only once.
+      if (!listed.record.release || listed.outcome == FileOutcome::Lost) continue;
+      const ReleaseInfo& release = *listed.record.release;
+      const bool precedes_start = position.sequence() <= position.start_sequence() &&
+                                  to_unix_microseconds(release.release_time) < cursor.start_time();
+      if (!precedes_start && filter.matches_attributes(release)) page.releases.push_back(std::move(listed));
+    }
+  }
+  page.cursor = encode_cursor(cursor);
+  return page;
+}
+
+}  // namespace crossflow

@@ -1,0 +1,101 @@
+#include "ground/queries/release_source.hpp"
+
+#include <filesystem>
+
+#include "base/core/field_parser.hpp"
+#include "ground/database/schema.hpp"
+#include "ground/queries/release_api.hpp"
+#include "ground/queries/usage_query.hpp"
+
+namespace crossflow {
+namespace {
+
+constexpr std::string_view kFormatPrefix = "crossflow delivery store, format 3";
+
+class CatalogSource final : public ReleaseSource {
+ public:
+  explicit CatalogSource(std::unique_ptr<OpenCatalog> catalog) : catalog_(std::move(catalog)) {}
+
+  Result<ReleasePage> read_page(const ReleaseQuery& query) override {
+    ASSIGN_OR_RETURN(const CatalogReader reader, catalog_->start_query());
+    return read_release_page(reader, query);
+  }
+
+  Result<ListedRelease> read_release(const FileKey& key) override {
+    ASSIGN_OR_RETURN(const CatalogReader reader, catalog_->start_query());
+    return find_release(reader, key);
+  }
+
+  Result<std::string> read_usage(const std::optional<std::string>& tenant, Period period) override {
+    ASSIGN_OR_RETURN(const CatalogReader reader, catalog_->start_query());
+    return query_usage(reader, tenant, period, /*includes_entitlements=*/true).map(encode_usage_response);
+  }
+
+ private:
+  const std::unique_ptr<OpenCatalog> catalog_;
+};
+
+/// Adds what the record .crossflow/catalog of `store` says. Only the operator can read it.
+Result<> add_store(BlobStore& store, CatalogAddress& address) {
+  ASSIGN_OR_RETURN(const auto record, store.read_record("catalog"));
+  std::string_view text = record ? *record : std::string_view();
+  std::int64_t store_id = 0;
+  if (take_field(text, ' ') != "store" || !take_number(text, '\n', store_id) || text.empty()) {
+    return make_error(ErrorCode::InvalidArgument, "{}/{}/catalog is absent or damaged; name the catalog with --catalog",
+                      store.get_location(), kStoreStateDirectory);
+  }
+  address.store_locations[store_id] = store.get_location();
+  const std::string location(take_field(text, '\n'));
+  if (!address.location)
+    address.location =
+        is_postgres_uri(location) ? location : (std::filesystem::path(store.get_location()) / location).string();
+  return {};
+}
+
+}  // namespace
+
+Result<std::optional<CatalogAddress>> find_catalog(const ReleaseOptions& options) {
+  CatalogAddress address{.location = options.catalog};
+  if (options.api_url || (options.socket_path && options.stores.empty() && !options.catalog)) return CatalogAddress();
+  if (options.stores.empty()) return options.catalog ? std::optional(address) : std::nullopt;
+  StoreSet stores;
+  ASSIGN_OR_RETURN(BlobStore* const first_store, stores.get_store(options.stores[0]));
+  if (!options.catalog) {
+    ASSIGN_OR_RETURN(const auto format, first_store->read_record("format"));
+    if (!format || !format->starts_with(kFormatPrefix)) return std::nullopt;
+  }
+  const Result<> result = add_store(*first_store, address);
+  if (!result && !options.catalog) {
+    const bool is_denied = result.error().code == ErrorCode::Io || result.error().code == ErrorCode::Unauthenticated;
+    if (is_denied) return CatalogAddress();
+    RETURN_IF_ERROR(result);
+  }
+  // The catalog knows every store. A directory is read here in case this machine mounts it elsewhere.
+  for (const std::string& location : std::span(options.stores).subspan(1)) {
+    ASSIGN_OR_RETURN(BlobStore* const store, stores.get_store(location));
+    if (!store->is_remote()) std::ignore = add_store(*store, address);
+  }
+  return address;
+}
+
+Result<std::unique_ptr<OpenCatalog>> OpenCatalog::open(const CatalogAddress& address, DatabaseAccess access) {
+  if (!address.location) {
+    return make_error(ErrorCode::Unauthenticated,
+                      "this command needs the operator's access to {}/catalog of a store, or --catalog",
+                      kStoreStateDirectory);
+  }
+  auto catalog = std::make_unique<OpenCatalog>();
+  ASSIGN_OR_RETURN(catalog->database, open_database(*address.location, access));
+  RETURN_IF_ERROR(check_schema(*catalog->database));
+  catalog->store_locations = address.store_locations;
+  return catalog;
+}
+
+Result<std::unique_ptr<ReleaseSource>> open_release_source(const CatalogAddress& address,
+                                                           const ReleaseOptions& options) {
+  if (!address.location) return open_api_source(options);
+  ASSIGN_OR_RETURN(auto catalog, OpenCatalog::open(address, DatabaseAccess::Read));
+  return std::make_unique<CatalogSource>(std::move(catalog));
+}
+
+}  // namespace crossflow

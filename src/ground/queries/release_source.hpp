@@ -1,0 +1,44 @@
+// Where a command gets its answers: an operator from the catalog, and a tenant from a ground node's API.
+#pragma once
+
+#include "ground/queries/release_options.hpp"
+#include "ground/queries/release_query.hpp"
+
+namespace crossflow {
+
+/// Blocking and thread-safe.
+class ReleaseSource {
+ public:
+  virtual ~ReleaseSource() = default;
+
+  virtual Result<ReleasePage> read_page(const ReleaseQuery& query) = 0;
+  /// As find_release().
+  virtual Result<ListedRelease> read_release(const FileKey& key) = 0;
+  /// Returns a result of encode_usage_response().
+  virtual Result<std::string> read_usage(const std::optional<std::string>& tenant, Period period) = 0;
+};
+
+/// Where the options of a command lead.
+struct CatalogAddress {
+  std::optional<std::string> location;  ///< nullopt if this user cannot read it, and so must ask a ground node.
+  CatalogReader::StoreLocations store_locations;
+};
+
+/// Returns nullopt if the options name no catalog, and their first store has its own ledger or is no store.
+Result<std::optional<CatalogAddress>> find_catalog(const ReleaseOptions& options);
+
+/// An open catalog, and its stores.
+struct OpenCatalog {
+  /// Fails unless the database has this version's schema.
+  static Result<std::unique_ptr<OpenCatalog>> open(const CatalogAddress& address, DatabaseAccess access);
+  Result<CatalogReader> start_query() { return CatalogReader::open(*database, stores, store_locations); }
+
+  std::shared_ptr<Database> database;
+  CatalogReader::StoreLocations store_locations;
+  StoreSet stores;
+};
+
+Result<std::unique_ptr<ReleaseSource>> open_release_source(const CatalogAddress& address,
+                                                           const ReleaseOptions& options);
+
+}  // namespace crossflow

@@ -1,0 +1,96 @@
+#include "ground/service/catalog_maintenance.hpp"
+
+#include <condition_variable>
+#include <thread>
+
+#include "base/crypto/secure_random.hpp"
+#include "daemon/runtime/log.hpp"
+#include "ground/queries/release_index.hpp"
+#include "ground/queries/usage_query.hpp"
+
+namespace crossflow {
+namespace {
+
+constexpr Duration kIndexInterval = 2s;
+/// A query reads this many releases of a tenant in about a millisecond.
+constexpr std::size_t kMinIndexedCount = 256;
+constexpr Duration kStopTimeout = 3s;
+
+}  // namespace
+
+void skip_exit_handlers() {
+  const auto exit_immediately = [](int exit_code, void* /*argument*/) {
+    std::ignore = std::fflush(nullptr);
+    std::_Exit(exit_code);
+  };
+  // Exit handlers and static destructors run in the reverse order of their registration.
+  ::on_exit(exit_immediately, nullptr);
+}
+
+struct CatalogMaintenance::State {
+  /// Logs each new error once.
+  static void report_result(const char* event, const Result<>& result, std::string& last_message) {
+    if (std::exchange(last_message, result ? "" : result.error().message) != last_message && !result)
+      log_event(LogLevel::Warning, event, {{"error", last_message}});
+  }
+
+  void run_indexer() {
+    StoreSet stores;
+    std::string last_message;
+    std::unique_lock lock(mutex);
+    for (bool has_more = false; !changed.wait_for(lock, has_more ? 0s : kIndexInterval, [&] { return is_stopping; });) {
+      lock.unlock();
+      const Result<bool> result = update_release_indexes(*database, stores, kMinIndexedCount);
+      has_more = result == true;
+      report_result("release_index_failed", result.map([](bool) {}), last_message);
+      lock.lock();
+    }
+    --thread_count;
+    changed.notify_all();
+  }
+
+  void run_entitlement_writer(const std::string& node_name) {
+    EntitlementWriter writer(node_name, draw_secure_seed());
+    std::string last_message;
+    std::unique_lock lock(mutex);
+    for (bool is_last = false; !is_last;) {
+      changed.wait(lock, [&] { return is_stopping || !samples.empty(); });
+      is_last = is_stopping;
+      const auto new_samples = std::exchange(samples, {});
+      lock.unlock();
+      for (const auto& [sample, time] : new_samples) writer.add_sample(sample, time);
+      report_result("entitlements_failed", writer.write_samples(*database), last_message);
+      lock.lock();
+    }
+    --thread_count;
+    changed.notify_all();
+  }
+
+  const std::shared_ptr<Database> database;
+  std::mutex mutex;  // Guards the members below.
+  std::condition_variable changed;
+  std::vector<std::pair<EntitlementSample, WallTime>> samples;
+  bool is_stopping = false;
+  int thread_count = 2;
+};
+
+CatalogMaintenance::CatalogMaintenance(std::shared_ptr<Database> database, std::string node_name)
+    : state_(new State{std::move(database)}) {
+  std::thread(&State::run_indexer, state_).detach();
+  std::thread(&State::run_entitlement_writer, state_, std::move(node_name)).detach();
+}
+
+CatalogMaintenance::~CatalogMaintenance() {
+  std::unique_lock lock(state_->mutex);
+  state_->is_stopping = true;
+  state_->changed.notify_all();
+  if (!state_->changed.wait_for(lock, kStopTimeout, [&] { return state_->thread_count == 0; })) skip_exit_handlers();
+}
+
+void CatalogMaintenance::add_sample(EntitlementSample sample, WallTime time) {
+  const std::lock_guard lock(state_->mutex);
+  state_->samples.emplace_back(std::move(sample), time);
+  state_->changed.notify_all();
+}
+
+}  // namespace crossflow

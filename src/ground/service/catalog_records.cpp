@@ -1,0 +1,96 @@
+#include "base/crypto/credentials.hpp"
+#include "ground/queries/release_api.hpp"
+#include "ground/queries/usage_query.hpp"
+#include "ground/service/catalog_maintenance.hpp"
+#include "ground/service/ground_records.hpp"
+
+namespace crossflow {
+namespace {
+
+/// A release matters to a revocation only if it is dated later than that, so it is among its tenant's latest.
+constexpr std::size_t kLatestReleaseCount = 10'000;
+
+class CatalogGroundRecords final : public GroundRecords {
+ public:
+  CatalogGroundRecords(std::shared_ptr<Database> database, const Credentials& credentials)
+      : maintenance_(database, std::to_string(credentials.get_identity().id)) {
+    catalog_->database = std::move(database);
+  }
+
+  Result<> access_records(const RecordAccessor& access) override {
+    return access_catalog_records(*catalog_->database, access);
+  }
+
+  Result<std::vector<LedgerRecord>> read_final_records(const FileKey& key) override {
+    static const std::string kQuery = fmt::format(
+        "SELECT {} FROM {} WHERE tenant = $1 AND file_id = $2 AND outcome <> 'lost' AND outcome <> 'unresolved'",
+        kFileColumns, kFileTables);
+    ASSIGN_OR_RETURN(const auto rows, query_tenants(key.tenant.empty() ? std::nullopt : std::optional(key.tenant),
+                                                    kQuery, {key.file_id}));
+    std::vector<LedgerRecord> records;
+    for (const SqlRow& row : rows) {
+      ASSIGN_OR_RETURN(FileRow file, parse_file_row(row));
+      records.push_back(std::move(file.record));
+    }
+    return records;
+  }
+
+  Result<WallTime> find_latest_release_time(std::size_t /*ledger_index*/, NodeId node_id) override {
+    ASSIGN_OR_RETURN(
+        const auto rows,
+        query_tenants(
+            std::nullopt,
+            "SELECT latest.release_time FROM (SELECT release_time, file_number FROM releases WHERE tenant = $1"
+            " ORDER BY release_time DESC LIMIT $3) AS latest JOIN files USING (file_number)"
+            " JOIN sessions USING (session_id) WHERE node_id = $2 ORDER BY 1 DESC LIMIT 1",
+            {node_id, kLatestReleaseCount}));
+    WallTime latest_time;
+    for (const SqlRow& row : rows) latest_time = std::max(latest_time, WallTime(row[0].get_integer() * 1us));
+    return latest_time;
+  }
+
+  Result<std::string> read_usage(const std::optional<std::string>& start_time,
+                                 const std::optional<std::string>& end_time) override {
+    ASSIGN_OR_RETURN(const Period period, parse_period(start_time, end_time, ""));
+    ASSIGN_OR_RETURN(const CatalogReader reader, catalog_->start_query());
+    return query_usage(reader, std::nullopt, period, /*includes_entitlements=*/true).map(encode_usage_response);
+  }
+
+  void add_routes(HttpRouter& router) override {
+    for (HttpRoute& route : make_release_routes(catalog_)) router.add_route(std::move(route));
+  }
+
+  void poll(const FleetSnapshot& /*fleet*/, const EntitlementSample& entitlements) override {
+    maintenance_.add_sample(entitlements, WallTime::clock::now());
+  }
+
+ private:
+  /// Returns the rows of `sql` for each selected tenant, which precedes `parameters`.
+  Result<std::vector<SqlRow>> query_tenants(const std::optional<std::string>& tenant, const std::string& sql,
+                                            std::vector<SqlValue> parameters) {
+    ASSIGN_OR_RETURN(const CatalogReader reader, catalog_->start_query());
+    ASSIGN_OR_RETURN(const auto tenants, reader.select_tenants(tenant));
+    parameters.emplace(parameters.begin());
+    Statements statements;
+    for (const std::string& name : tenants) {
+      parameters[0] = name;
+      statements.push_back({sql, parameters});
+    }
+    ASSIGN_OR_RETURN(StatementResults results, reader.run_read(std::move(statements)));
+    std::vector<SqlRow> rows;
+    for (StatementResult& result : results) std::ranges::move(result.rows, std::back_inserter(rows));
+    return rows;
+  }
+
+  const std::shared_ptr<OpenCatalog> catalog_ = std::make_shared<OpenCatalog>();
+  CatalogMaintenance maintenance_;
+};
+
+}  // namespace
+
+std::unique_ptr<GroundRecords> make_catalog_records(std::shared_ptr<Database> database,
+                                                    const Credentials& credentials) {
+  return std::make_unique<CatalogGroundRecords>(std::move(database), credentials);
+}
+
+}  // namespace crossflow

@@ -1,0 +1,1 @@
+crossflow_add_tests(delivery crossflow_delivery)

@@ -1,0 +1,1 @@
+crossflow_add_tests(queries crossflow_queries)
