@@ -46,15 +46,26 @@ def has_negotiated_features(fleet: LocalFleet, upgraded_names: set[str]) -> bool
 
 
 @pytest.mark.parametrize(
-    "is_from_release, order",
-    [(False, UPGRADE_ORDER), (True, UPGRADE_ORDER), (True, UPGRADE_ORDER[::-1])],
-    ids=["feature", "release", "release-reversed"],
+    "is_from_release, order, has_domains",
+    [
+        (False, UPGRADE_ORDER, False),
+        (True, UPGRADE_ORDER, False),
+        (True, UPGRADE_ORDER[::-1], False),
+        (True, ["sat-0", *(name for name in UPGRADE_ORDER if name != "sat-0")], True),
+        (True, [*(name for name in UPGRADE_ORDER if name != "sat-0"), "sat-0"], True),
+    ],
+    ids=["feature", "release", "release-reversed", "domain-without-downlink-first", "domain-without-downlink-last"],
 )
-def test_files_flow_at_every_step(fleet: LocalFleet, is_from_release: bool, order: list[str]) -> None:
+def test_files_flow_at_every_step(
+    fleet: LocalFleet, is_from_release: bool, order: list[str], has_domains: bool
+) -> None:
+    """With `has_domains`, each satellite is a coordinator, so two solver versions solve separate rounds."""
     if is_from_release and not LAST_RELEASE_BINARY.exists():
         pytest.skip("the last release is not built; run scripts/build-released.sh")
     for name in order:
         node = fleet.add_node(name, name.partition("-")[0].replace("sat", "satellite"))
+        if has_domains and name.startswith("sat"):
+            node.settings["domain"] = name
         if is_from_release:
             node.binary = LAST_RELEASE_BINARY
         else:
