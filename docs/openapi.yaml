@@ -193,13 +193,15 @@ paths:
       summary: List the satellite's own directories and files, which a client must neither send nor remove.
       responses:
         "200":
-          description: Absolute paths.
+          description: Absolute paths, whose last component may be a shell pattern. The nameable ones hold no secret.
           content:
             application/json:
               schema:
                 type: object
                 required: [paths]
-                properties: { paths: { type: array, items: { type: string } } }
+                properties:
+                  paths: { type: array, items: { type: string } }
+                  nameable_paths: { type: array, items: { type: string } }
         default: { $ref: "#/components/responses/Error" }
   /v1/local-files/writer:
     get:

@@ -93,9 +93,9 @@ def test_satellite_sends_only_from_allowed_directories(fleet: LocalFleet, operat
     (archive / "orbit/scene.tif").write_text("scene")
     (fleet.directory / "outside").write_text("outside")
     (archive / "link").symlink_to(fleet.directory / "outside")
-    shutil.copy(fleet.directory / "keys/source.key", archive / "key")
+    os.link(fleet.directory / "keys/source.key", archive / "key")
     os.mkfifo(archive / "pipe")
-    reasons = {"../outside": "send_directories", "link": "send_directories", "key": "private key", "pipe": "regular"}
+    reasons = {"../outside": "send_directories", "link": "send_directories", "key": "protected path", "pipe": "regular"}
     for name, reason in reasons.items():
         assert reason in operator.run_command("send", "source", archive / name, "-t", TENANT, exit_code=2).stderr
     operator.run_command("send", "relay-0", archive / "orbit/scene.tif", "-t", TENANT, exit_code=2)

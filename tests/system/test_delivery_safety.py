@@ -89,25 +89,6 @@ def test_nothing_is_copied_below_an_unmounted_mount_point(site, sandbox_command)
     assert sorted(os.listdir(site.directory / "volume")) == ["first", "second"]
 
 
-keeps_volume = pytest.mark.xfail(strict=True, raises=AssertionError, reason="the unmount precedes the first check")
-
-
-@pytest.mark.skipif(os.geteuid() != 0, reason="needs root")
-@pytest.mark.parametrize("writable_path", ["inbox", pytest.param("inbox/volume/incoming", marks=keeps_volume)])
-def test_service_delivers_nothing_after_an_unmount(site, writable_path):
-    """The inner namespace has the bind mount of ReadWritePaths=. It is created before the outer one unmounts."""
-    site.send_file("scene")
-    (site.directory / "disk/incoming").mkdir(parents=True)
-    service_script = f'mount --rbind {writable_path} {writable_path}; : >started; cat unmounted; exec "$@"'
-    script = f"""mount -t tmpfs none inbox; mount --make-shared inbox; mkdir inbox/volume; mkfifo started unmounted
-        mount --bind disk inbox/volume; mount --make-private inbox/volume; mount --make-shared inbox/volume
-        unshare --mount --propagation slave sh -ec '{service_script}' sh "$@" &
-        cat started; umount inbox/volume; : >unmounted; wait"""
-    command = ["unshare", "--mount", "sh", "-ec", script, "sh", *DELIVER_COMMAND[:-1], "inbox/volume/incoming"]
-    subprocess.run(command, cwd=site.directory, check=True, timeout=TIMEOUT_S)
-    assert os.listdir(site.directory / "disk/incoming") == []
-
-
 def test_incomplete_copy_is_not_visible(site):
     interrupt_copy(site, "scene")
     assert [path.name for path in site.inbox.rglob("*")] == [".partial-staging.d"]

@@ -1,7 +1,6 @@
 """Neither `send` nor a watch sends or removes the files of a node."""
 
 import os
-import shutil
 import subprocess
 from pathlib import Path
 
@@ -40,19 +39,36 @@ def test_move_of_the_parent_directory_takes_only_ordinary_files(fleet: LocalFlee
     source.send_files(source.configuration_path)  # It is named and holds no secret.
 
 
-def test_links_and_copies_are_recognized(fleet: LocalFleet) -> None:
+def test_configured_paths_are_refused_and_contents_are_not_searched(fleet: LocalFleet) -> None:
     source, directory = add_watching_source(fleet, move=True)
-    os.link(fill_store_and_spool(fleet, source), directory / "a")
-    os.link(fleet.directory / "keys/source.crt", directory / "b")
-    shutil.copy(fleet.directory / "keys/ground.key", directory / "c")
-    wait_for_entries(source, "rejected", ["a", "b", "c"])
-    assert len(source.send_files("--move", directory, exit_code=2)) == 3
-    assert len(list_transfers(source)) == 2 and len(os.listdir(directory)) == 3
+    source.settings["protected_paths"] = ["outgoing/.aws/", "outgoing/*.pem"]
+    source.settings["watch"][0]["ignore"] = []
+    for name in ".aws/acme/credentials", "client.pem", "inner/public.pem":
+        (directory / name).parent.mkdir(parents=True, exist_ok=True)
+        (directory / name).write_text("aws_secret_access_key = x\n")
+    os.link(fleet.directory / "keys/source.key", directory / "key")
+    source.start()
+    names = [".aws/acme/credentials", "client.pem", "key"]
+    assert all("protected path" in reason for reason in wait_for_entries(source, "rejected", names).values())
+    for name in names:
+        source.send_files(directory / name, exit_code=2)
+    source.send_files("--move", directory, exit_code=2)
+    assert wait_for_names(source, 1) == ["inner/public.pem"] and all((directory / name).exists() for name in names)
 
     (fleet.directory / "original").write_text("contents")
     os.link(fleet.directory / "original", directory / "ordinary")
     wait_until(lambda: not (directory / "ordinary").exists())
-    assert "ordinary" in wait_for_names(source, 3)
+    assert "ordinary" in wait_for_names(source, 2)
+
+
+def test_key_is_refused_although_certificates_have_its_extension(fleet: LocalFleet) -> None:
+    source = fleet.add_node("source", "satellite")
+    for key, path in source.settings["keys"].items():
+        source.settings["keys"][key] = (fleet.directory / path).rename(fleet.directory / f"{path}.pem")
+    source.start()
+    for name in "source.key.pem", "source.key.pem.rotated":
+        (fleet.directory / "keys" / name).touch()
+        source.send_files(fleet.directory / "keys" / name, exit_code=2)
 
 
 @needs_mounts

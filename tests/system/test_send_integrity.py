@@ -18,11 +18,10 @@ from typing import Any
 import pytest
 
 from fat_status import FAT_MODE, make_fat_environment
-from local_fleet import BINARY, PREVIOUS_BINARY, REPOSITORY, TENANT, TIMEOUT_S, LocalFleet, Node, wait_until
+from local_fleet import BINARY, REPOSITORY, TENANT, TIMEOUT_S, LocalFleet, Node, wait_until
 from test_intake import list_spooled_inodes, send_descriptor, write_input
-from test_store_restore import needs_previous_release
-from unix_users import PRODUCER_ID, needs_other_users, use_service_account
-from watching import add_watching_source, list_transfers, pause_process, wait_for_entries, wait_for_names
+from unix_users import PRODUCER_ID, needs_other_users
+from watching import list_transfers, pause_process
 
 FILE_BYTES = 8 << 20
 
@@ -255,59 +254,3 @@ def test_empty_option_value_is_refused(fleet: LocalFleet, option: list[str]) -> 
     command = [str(BINARY), "policy", "set", "--socket", "absent.sock", "--keys", "keys", "--weight", "2"]
     result = subprocess.run([*command, *option, TENANT], cwd=fleet.directory, capture_output=True, text=True)
     assert result.returncode == 2 and "the value is empty" in result.stderr
-
-
-@pytest.mark.parametrize("text", ["[acme]\naws_secret_access_key = x\n", "  export AWS_SECRET_ACCESS_KEY=x\n",
-                                  '{"Version": 1, "SecretAccessKey": "x"}',
-                                  "aws_secret_access_key = pass[word]\n", "aws_secret_access_key = $ecret\n",
-                                  "AWS_SECRET_ACCESS_KEY=${KEY:-x}\n", 'aws_secret_access_key=os.getenv("KEY", "x"),\n',
-                                  '[{"SecretAccessKey": "REDACTED"}, {"SecretAccessKey": "x"}]'])
-def test_s3_credentials_are_refused(fleet: LocalFleet, source: Node, text: str) -> None:
-    (fleet.directory / "credentials").write_text(text)
-    source.send_files(fleet.directory / "credentials", exit_code=2)
-
-
-def test_hard_link_to_a_released_file_is_refused(fleet: LocalFleet, source: Node) -> None:
-    fleet.start_nodes()
-    [transfer] = source.send_files("--wait", "-", input="contents")
-    release_path = fleet.get_release_path(transfer)
-    record_path = fleet.store_directory / f".crossflow/ledger/{TENANT}/{transfer['file_id']}.json"
-    for index, path in enumerate([release_path, record_path]):
-        os.link(path, fleet.directory / f"link-{index}")
-        source.send_files(fleet.directory / f"link-{index}", exit_code=2)
-    source.send_files(shutil.copy2(release_path, fleet.directory / "copy"))
-    # The copy has the extended attributes of the release, and now a second name.
-    os.link(fleet.directory / "copy", fleet.directory / "snapshot")
-    source.send_files(fleet.directory / "snapshot")
-
-
-@needs_other_users
-def test_hard_link_to_an_unmarked_file_of_the_service_account_is_refused(fleet: LocalFleet) -> None:
-    source, directory = add_watching_source(fleet, completion="rename")
-    use_service_account(fleet, user_id=987)
-    fleet.start_nodes()
-    [transfer] = source.send_files("--wait", "-", input="contents")
-    release_path = fleet.get_release_path(transfer)
-    record_path = fleet.store_directory / f".crossflow/ledger/{TENANT}/{transfer['file_id']}.json"
-    for path, name in (release_path, "release"), (record_path, "record"):
-        with contextlib.suppress(OSError):  # The volume may have no extended attributes.
-            os.removexattr(path, "user.crossflow")
-        os.link(path, directory / name)
-        source.send_files(directory / name, exit_code=2)
-    wait_for_entries(source, "rejected", ["record", "release"])
-    for name, user_id in ("snapshot", 986), ("single", 987):
-        path = fleet.directory / name
-        path.write_text(name)
-        os.chown(path, user_id, user_id)
-        (os.link if name == "snapshot" else os.rename)(path, directory / name)
-    assert {"single", "snapshot"} < set(wait_for_names(source, 3))
-
-
-@needs_previous_release
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the file has no mark, and its owner also sends files")
-def test_hard_link_to_a_file_of_an_earlier_version_is_refused(fleet: LocalFleet, source: Node) -> None:
-    fleet.nodes["ground"].binary = PREVIOUS_BINARY
-    fleet.start_nodes()
-    [transfer] = source.send_files("--wait", "-", input="contents")
-    os.link(fleet.get_release_path(transfer), fleet.directory / "link")
-    source.send_files(fleet.directory / "link", exit_code=2)

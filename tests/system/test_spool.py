@@ -8,7 +8,7 @@ from contextlib import suppress
 
 import pytest
 
-from local_fleet import BINARY, PREVIOUS_BINARY, TENANT, run_crossflow, wait_until
+from local_fleet import BINARY, REPOSITORY, TENANT, run_crossflow, wait_until
 from unix_users import needs_mounts
 
 
@@ -172,11 +172,13 @@ def test_node_reports_a_spool_that_was_removed_with_its_id_file(fleet):
     wait_until(lambda: "had other state" in source.get_faults().get("state_directory", ""))
 
 
-@pytest.mark.skipif(not PREVIOUS_BINARY.exists(), reason="run scripts/build-released.sh")
-@pytest.mark.parametrize("first_binary", [PREVIOUS_BINARY, BINARY], ids=["upgraded", "new"])
-def test_downgraded_satellite_recognizes_its_state(fleet, first_binary):
+@pytest.mark.parametrize("commit", ["1357db8", "eda05ab", "a541ae8"])
+def test_upgraded_and_downgraded_satellite_recognizes_its_state(fleet, commit):
     source = fleet.add_chain()
-    for binary in first_binary, BINARY, PREVIOUS_BINARY, BINARY:
+    first_binary, last_binary = (REPOSITORY / "build/released" / name / "crossflow" for name in (commit, "a541ae8"))
+    if not first_binary.exists() or not last_binary.exists():
+        pytest.skip("the release is not built; run scripts/build-released.sh")
+    for binary in first_binary, BINARY, last_binary, BINARY:
         source.binary = binary
         source.start()
         assert source.get_faults() == {}

@@ -5,10 +5,8 @@ import shutil
 import subprocess
 from pathlib import Path
 
-import pytest
 from local_fleet import TENANT, LocalFleet, link_nodes, wait_until
 from test_store_identity import send_file, wait_for_fault, wait_for_receipt
-from unix_users import get_unit_environment, restart_after_exit
 
 
 def start_ground_on_volume(fleet: LocalFleet, size: str) -> Path:
@@ -80,28 +78,3 @@ def test_ground_node_without_a_store_relays_the_files_of_a_station_that_reaches_
         send_file(fleet, str(index))
     for index in range(12):
         wait_for_receipt(fleet, str(index))
-
-
-@pytest.mark.parametrize("writable_path", ["volume", "volume/store"])
-def test_sandboxed_node_resumes_after_a_restore(fleet: LocalFleet, writable_path: str) -> None:
-    fleet.add_chain()
-    ground = fleet.nodes["ground"]
-    root = fleet.directory / "root"
-    store_directory = root / "volume/store"
-    store_directory.mkdir(parents=True)
-    ground.settings["store"] = {"locations": [store_directory]}
-    # The mounts of ProtectSystem=strict and ReadWritePaths=.
-    script = f'mount --bind "$0" "$0" && mount --bind "$0/{writable_path}" "$0/{writable_path}"'
-    script += ' && mount -o remount,bind,ro "$0" && exec "$@"'
-    ground.command_prefix = ["unshare", "--map-root-user", "--mount", "sh", "-c", script, str(root)]
-    ground.environment = get_unit_environment("CROSSFLOW_RESTARTS_ON_EXIT")
-    ground.start()
-    wait_until((store_directory / ".crossflow/identity/current").exists)
-    store_directory.rename(root / "lost")
-    shutil.copytree(root / "lost", root / "backup", ignore=shutil.ignore_patterns("temporary")).rename(store_directory)
-    if writable_path == "volume/store":
-        restart_after_exit(ground)
-    fleet.start_nodes()
-    release_path = store_directory / TENANT / send_file(fleet, "scene")["file_id"]
-    wait_until(lambda: release_path.exists() or "Read-only file system" in str(ground.get_report()))
-    assert release_path.exists()

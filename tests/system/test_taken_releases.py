@@ -2,11 +2,9 @@
 
 import os
 
-import pytest
 from local_fleet import LocalFleet
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the store's mark stays on the inode")
 def test_release_that_is_renamed_out_of_the_store_and_linked_is_sent(fleet: LocalFleet) -> None:
     source = fleet.add_chain()
     fleet.start_nodes()

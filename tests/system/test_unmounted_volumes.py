@@ -1,20 +1,32 @@
-"""A service stops using a volume that the host unmounts, although a path of ReadWritePaths= keeps it mounted there."""
+"""The packaged services share the host's mounts, so they follow each mount and unmount without a restart."""
 
-import os
 import shutil
 import subprocess
-from contextlib import contextmanager, suppress
+from contextlib import contextmanager
 
 import pytest
 import test_tenant_delivery
-from local_fleet import TENANT, TIMEOUT_S, wait_until
+from local_fleet import REPOSITORY, TENANT, TIMEOUT_S, wait_until
 from test_delivery_safety import DELIVER_COMMAND, list_stored_ids
 from test_store_identity import send_file, wait_for_receipt
-from unix_users import get_unit_environment, needs_mounts, restart_after_exit
+from unix_users import needs_mounts
+from watching import add_watching_source, wait_for_names, write_and_rename
 
 site = test_tenant_delivery.site
-pytestmark = needs_mounts
-keeps_master = pytest.mark.xfail(strict=True, raises=AssertionError, reason="the service's mount keeps its master")
+# Any other setting needs a check against systemd.exec(5), because many imply a mount namespace.
+SETTINGS_WITHOUT_MOUNTS = set("""
+    AmbientCapabilities CapabilityBoundingSet DevicePolicy Environment EnvironmentFile ExecReload ExecStart Group
+    LockPersonality MemoryDenyWriteExecute NoNewPrivileges ProtectClock ProtectHostname RemoveIPC Restart RestartSec
+    RestrictAddressFamilies RestrictNamespaces RestrictRealtime RestrictSUIDSGID RuntimeDirectory RuntimeDirectoryMode
+    RuntimeDirectoryPreserve StateDirectory StateDirectoryMode SystemCallArchitectures SystemCallErrorNumber
+    SystemCallFilter Type UMask User WorkingDirectory""".split())
+
+
+@pytest.mark.parametrize("unit_name", ["crossflow@.service", "crossflow-deliver@.service"])
+def test_unit_is_confined_without_a_mount_namespace(unit_name):
+    section = (REPOSITORY / "packaging" / unit_name).read_text().partition("[Service]")[2].partition("[Install]")[0]
+    names = {line.partition("=")[0] for line in section.splitlines() if line and not line.startswith("#")}
+    assert {"User", "CapabilityBoundingSet", "SystemCallFilter"} <= names <= SETTINGS_WITHOUT_MOUNTS
 
 
 class HostNamespace:
@@ -34,11 +46,6 @@ class HostNamespace:
     def unmount_volume(self):
         wait_until(lambda: self.run_script("umount srv/volume") == 0)
 
-    def get_service_prefix(self, writable_path):
-        """Creates the mounts in the order of systemd: slaves of the host, the bind mount, and new peer groups."""
-        script = f'mount --rbind {writable_path} {writable_path}; mount --make-rshared /; exec "$@"'
-        return [*self.prefix, "unshare", "--mount", "--propagation", "slave", "sh", "-ec", script, "sh"]
-
 
 @contextmanager
 def start_host(directory, has_second_mount=False):
@@ -55,86 +62,60 @@ def start_host(directory, has_second_mount=False):
         yield host
 
 
-@contextmanager
-def follow_to_volume(site, host, environment):
-    """Yields the service once it has delivered a file."""
-    (site.directory / "disk/incoming").mkdir()
-    command = [*host.get_service_prefix("srv/volume/incoming"), *DELIVER_COMMAND[:-1],
-               site.directory / "srv/volume/incoming", "--follow", "--remove-after", "0s"]
-    with (site.directory / "deliver.log").open("w") as log:
-        process = subprocess.Popen(command, stderr=log, env=os.environ | environment)
-    try:
-        site.send_file("first")
-        wait_until(lambda: list_stored_ids(site) == [])
-        yield process
-    finally:
-        process.kill()
-        process.wait()
+@needs_mounts
+@pytest.mark.parametrize("has_second_mount", [False, True])
+def test_running_delivery_copies_nothing_between_an_unmount_and_a_mount(site, has_second_mount):
+    with start_host(site.directory, has_second_mount) as host, (site.directory / "deliver.log").open("w") as log:
+        (site.directory / "disk/incoming").mkdir()
+        command = [*host.prefix, *DELIVER_COMMAND[:-1], site.directory / "srv/volume/incoming", "--follow"]
+        with subprocess.Popen([*command, "--remove-after", "0s"], stderr=log) as process:
+            try:
+                site.send_file("first")
+                wait_until(lambda: list_stored_ids(site) == [])
+                host.unmount_volume()
+                assert host.run_script("mkdir srv/volume/incoming") == 0
+                site.send_file("second")
+                copy_path = site.directory / "disk/incoming/second"
+                wait_until(lambda: "cannot deliver" in (site.directory / "deliver.log").read_text())
+                assert not copy_path.exists() and list_stored_ids(site) == ["second"]
+                host.mount_volume("disk")
+                wait_until(copy_path.exists)
+            finally:
+                process.kill()
 
 
-@pytest.mark.parametrize("has_second_mount", [False, pytest.param(True, marks=keeps_master)])
-def test_running_delivery_copies_nothing_after_an_unmount(site, has_second_mount):
-    with start_host(site.directory, has_second_mount) as host, follow_to_volume(site, host, {}):
-        host.unmount_volume()
-        site.send_file("second")
-        copy_path = site.directory / "disk/incoming/second"
-        wait_until(lambda: copy_path.exists() or "cannot deliver" in (site.directory / "deliver.log").read_text())
-        assert not copy_path.exists() and list_stored_ids(site) == ["second"]
-
-
-def test_delivery_service_exits_after_an_unmount(site):
-    environment = get_unit_environment("CROSSFLOW_RESTARTS_ON_EXIT", "crossflow-deliver@.service")
-    with start_host(site.directory) as host, follow_to_volume(site, host, environment) as process:
-        host.unmount_volume()
-        wait_until(lambda: process.poll() is not None)
-
-
-def test_follower_without_the_packaged_unit_exits_with_an_error_after_a_remount(site):
-    with start_host(site.directory) as host:
-        with follow_to_volume(site, host, {}) as process:
-            host.unmount_volume()
-            host.mount_volume("disk")
-            site.send_file("second")
-            wait_until(lambda: process.poll() is not None)
-            assert process.returncode == 1
-        assert "error: the host has unmounted" in (site.directory / "deliver.log").read_text()
-        command = [*host.get_service_prefix("srv/volume/incoming"), *DELIVER_COMMAND[:-1],
-                   site.directory / "srv/volume/incoming"]
-        subprocess.run(command, check=True, timeout=TIMEOUT_S)
-        assert (site.directory / "disk/incoming/second").exists()
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the node restarts for each detached mount")
-def test_node_keeps_running_after_the_unmount_of_an_unused_volume(fleet):
-    fleet.add_chain()
-    node = fleet.nodes["source"]
+@needs_mounts
+def test_moving_watch_follows_its_directory_to_another_volume(fleet):
+    source, _ = add_watching_source(fleet, completion="rename", move=True)
+    source.settings["watch"][0]["directory"] = fleet.directory / "srv/volume/outgoing"
     with start_host(fleet.directory) as host:
-        (fleet.directory / "disk/unused").mkdir()
-        node.command_prefix = host.get_service_prefix("srv/volume/unused")
-        node.environment = get_unit_environment("CROSSFLOW_RESTARTS_ON_EXIT")
-        node.start()
-        host.unmount_volume()
-        with suppress(subprocess.TimeoutExpired):
-            node.process.wait(timeout=10)
-        assert node.process.poll() is None
+        source.command_prefix = host.prefix
+        source.start()
+        for name in "disk", "next":
+            (fleet.directory / name / "outgoing").mkdir(parents=True)
+            if name == "next":
+                host.unmount_volume()
+                host.mount_volume(name)
+            path = fleet.directory / name / "outgoing" / name
+            write_and_rename(path, b"pixels")
+            wait_until(lambda: not path.exists())
+        assert wait_for_names(source, 2) == ["disk", "next"] and len(source.read_log_events("node_started")) == 1
 
 
-@pytest.mark.parametrize("has_second_mount", [False, pytest.param(True, marks=keeps_master)])
+@needs_mounts
+@pytest.mark.parametrize("has_second_mount", [False, True])
 def test_ground_node_follows_its_store_to_another_volume(fleet, has_second_mount):
     fleet.add_chain()
     ground = fleet.nodes["ground"]
     with start_host(fleet.directory, has_second_mount) as host:
         (fleet.directory / "disk/store").mkdir()
         ground.settings["store"] = {"locations": [fleet.directory / "srv/volume/store"]}
-        ground.command_prefix = host.get_service_prefix("srv/volume/store")
-        ground.environment = get_unit_environment("CROSSFLOW_RESTARTS_ON_EXIT")
+        ground.command_prefix = host.prefix
         ground.start()
         wait_until((fleet.directory / "disk/store/.crossflow/identity/current").exists)
         shutil.copytree(fleet.directory / "disk", fleet.directory / "next", ignore=shutil.ignore_patterns("temporary"))
         host.unmount_volume()
         host.mount_volume("next")
-        wait_until(lambda: ground.process.poll() is not None, timeout_s=5 if has_second_mount else TIMEOUT_S)
-        restart_after_exit(ground)
         fleet.start_nodes()
         send_file(fleet, "scene")
         wait_for_receipt(fleet, "scene")

@@ -6,7 +6,7 @@ import subprocess
 
 import pytest
 
-from local_fleet import BINARY, REPOSITORY, LocalFleet, Node, wait_until
+from local_fleet import BINARY, REPOSITORY, LocalFleet
 
 SERVICE_ID = 23001
 PRODUCER_ID = 23002
@@ -25,19 +25,6 @@ needs_other_users = pytest.mark.skipif(
     not can_run([*get_user_prefix(SERVICE_ID), str(BINARY), "--version"]), reason="cannot run as another user"
 )
 needs_mounts = pytest.mark.skipif(not can_run(["unshare", "--mount", "--net", "true"]), reason="cannot use namespaces")
-
-
-def get_unit_environment(name: str, unit_name: str = "crossflow@.service") -> dict[str, str]:
-    """Returns the variable `name` as the packaged unit sets it."""
-    unit = (REPOSITORY / "packaging" / unit_name).read_text()
-    return dict(re.findall(rf"^Environment=({name})=(.*)", unit, re.M))
-
-
-def restart_after_exit(node: Node) -> None:
-    """Waits until the node exits by itself, and starts it again as the packaged unit does."""
-    wait_until(lambda: node.process and node.process.poll() is not None)
-    assert node.stop() == 0
-    node.start()
 
 
 def use_service_account(fleet: LocalFleet, has_capabilities: bool = True, user_id: int = SERVICE_ID) -> None:

@@ -94,7 +94,7 @@ Result<TransferReport> ApiClient::set_priority(const TransferKey& key, Priority 
   return change_transfer(key, fmt::format("priority?priority={}", to_string(priority)));
 }
 
-Result<std::vector<std::string>> ApiClient::list_protected_paths() {
+Result<ProtectedPaths> ApiClient::list_protected_paths() {
   return http_.send_get("/v1/local-files/protected").and_then(decode_paths);
 }
 

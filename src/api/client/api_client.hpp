@@ -48,8 +48,7 @@ class ApiClient {
   Result<TransferReport> change_transfer(const TransferKey& key, std::string_view change);
   Result<TransferReport> set_priority(const TransferKey& key, Priority priority);
 
-  /// Returns the satellite's own paths, for ProtectedFiles.
-  Result<std::vector<std::string>> list_protected_paths();
+  Result<ProtectedPaths> list_protected_paths();
   /// Asks the satellite, which may have CAP_LEASE, whether `file` has a writer.
   Result<WriterState> detect_writer(const FileReader& file);
 

@@ -121,9 +121,9 @@ class SendCommand {
     ApiClient client = make_client();
     ASSIGN_OR_RETURN(const EventPage start,
                      retry_request(options_.retries, [&] { return client.poll_events("latest", 0s); }));
-    ASSIGN_OR_RETURN(std::vector<std::string> node_paths,
+    ASSIGN_OR_RETURN(ProtectedPaths protected_paths,
                      retry_request(is_persistent(), [&] { return client.list_protected_paths(); }));
-    protected_files_.emplace(std::move(node_paths));
+    protected_files_.emplace(std::move(protected_paths));
     if (options_.waits) tracker_.emplace(start.cursor);
     if (options_.product_id) RETURN_IF_ERROR(describe_product(client, *options_.product_id, inputs.files));
     submit_files(client, inputs.files);

@@ -246,7 +246,9 @@ std::string encode_json(WriterState state) {
   return dump_line({{"has_writer", state == WriterState::Unknown ? Json() : Json(state == WriterState::Present)}});
 }
 
-std::string encode_paths(const std::vector<std::string>& paths) { return dump_line({{"paths", paths}}); }
+std::string encode_json(const ProtectedPaths& paths) {
+  return dump_line({{"paths", paths.paths}, {"nameable_paths", paths.nameable_paths}});
+}
 
 Error decode_error(std::string_view text) {
   const Result<Error> decoded = decode_json(text, [](const Json& json) {
@@ -292,8 +294,10 @@ Result<WriterState> decode_writer_state(std::string_view text) {
   });
 }
 
-Result<std::vector<std::string>> decode_paths(std::string_view text) {
-  return decode_json(text, [](const Json& json) { return json.at("paths").get<std::vector<std::string>>(); });
+Result<ProtectedPaths> decode_paths(std::string_view text) {
+  return decode_json(text, [](const Json& json) {
+    return ProtectedPaths{json.at("paths"), json.value("nameable_paths", std::vector<std::string>())};
+  });
 }
 
 }  // namespace crossflow

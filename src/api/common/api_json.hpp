@@ -17,7 +17,7 @@ std::string encode_json(const SubmitResponse& response);
 std::string encode_json(const EventPage& page);
 std::string encode_json(const NodeReport& report);
 std::string encode_json(WriterState state);
-std::string encode_paths(const std::vector<std::string>& paths);
+std::string encode_json(const ProtectedPaths& paths);
 /// For `crossflow status --json`.
 std::string encode_json(const NodeReport& node, const std::vector<TransferReport>& transfers);
 
@@ -29,6 +29,6 @@ Result<SubmitResponse> decode_submit_response(std::string_view text);
 Result<EventPage> decode_event_page(std::string_view text);
 Result<NodeReport> decode_node_report(std::string_view text);
 Result<WriterState> decode_writer_state(std::string_view text);
-Result<std::vector<std::string>> decode_paths(std::string_view text);
+Result<ProtectedPaths> decode_paths(std::string_view text);
 
 }  // namespace crossflow

@@ -43,6 +43,13 @@ struct SubmitResponse {
   bool is_duplicate = false;  ///< The node already had this file ID with the same contents. `status` may be final.
 };
 
+/// The files and directories that are never sent. The last component of each absolute path may be a shell pattern.
+struct ProtectedPaths {
+  std::vector<std::string> paths;
+  /// Those of `paths` that hold no secret, and may be sent if their user names them and does not move them.
+  std::vector<std::string> nameable_paths;
+};
+
 /// Transfers that have entered a final state, oldest first.
 struct EventPage {
   std::vector<TransferStatus> events;

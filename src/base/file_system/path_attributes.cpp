@@ -164,14 +164,6 @@ void mark_store_file(FileSystem& file_system, const std::string& path) {
     ::lsetxattr(path.c_str(), kStoreMarkName, &*mark, sizeof(*mark), 0);
 }
 
-bool has_store_mark(int descriptor) {
-  std::uint32_t mark = 0;
-  struct statx status{};
-  return ::fgetxattr(descriptor, kStoreMarkName, &mark, sizeof(mark)) == sizeof(mark) &&
-         ::statx(descriptor, "", AT_EMPTY_PATH, STATX_INO | STATX_BTIME, &status) == 0 &&
-         mark == compute_store_mark(status);
-}
-
 void backdate_coarse_timestamp(FileSystem& file_system, const std::string& path) {
   if (!is_posix(file_system)) return;
   const auto status = read_status(path);

@@ -34,8 +34,6 @@ Result<> inherit_directory_owner(FileSystem& file_system, const std::string& pat
 /// Marks the inode of a store's new file, so that its other hard links can be recognized. A failure is ignored, because
 /// the store needs no extended attributes.
 void mark_store_file(FileSystem& file_system, const std::string& path);
-/// The mark identifies its inode, so the one that `cp -a` gives a copy does not count.
-bool has_store_mark(int descriptor);
 
 /// On a volume with timestamps in seconds, subtracts one from the modification time of `path`, so that
 /// File::get_change_time() need not wait for the next second. A failure is ignored. This hides an earlier write, so

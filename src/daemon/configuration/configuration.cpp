@@ -194,6 +194,8 @@ void read_root(ConfigurationTable& root, NodeConfiguration& configuration, Netwo
   udp.buffer_bytes = static_cast<int>(root.get_integer("socket_buffer_bytes", 64 << 10, 512 << 20)
                                           .value_or(get_default_socket_buffer_bytes(configuration.node)));
   read_api(root, configuration);
+  for (const std::string& path : root.get_strings("protected_paths").value_or(std::vector<std::string>()))
+    configuration.protected_paths.push_back(root.resolve_path(path));
   root.read_table("store", [&](ConfigurationTable& table) { read_store(table, configuration.store); });
   root.read_tables("watch", [&](ConfigurationTable& table) { read_watch(table, configuration); });
   read_watch_completion(root, configuration.watches);

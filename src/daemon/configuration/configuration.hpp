@@ -48,6 +48,7 @@ struct NodeConfiguration {
   LogSettings log;
   OperationsSettings operations;
   std::vector<WatchSettings> watches;
+  std::vector<std::string> protected_paths;
   /// The values that a running node cannot change, by key.
   std::map<std::string, std::string> startup_values;
 };

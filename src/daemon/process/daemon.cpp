@@ -14,7 +14,6 @@
 #include "daemon/process/fleet_routes.hpp"
 #include "daemon/process/metrics.hpp"
 #include "daemon/process/restart_watchdog.hpp"
-#include "daemon/process/sandbox_monitor.hpp"
 #include "daemon/process/state_directory.hpp"
 #include "daemon/runtime/clock.hpp"
 #include "daemon/runtime/event_loop.hpp"
@@ -56,14 +55,12 @@ class Daemon {
  public:
   /// A reload updates `configuration`. A stop signal sets `is_stopping`.
   Daemon(NodeConfiguration& configuration, Credentials& credentials, const DaemonComponents& components,
-         StateDirectory& state_directory, ChangeSupervisor& change_supervisor, SandboxMonitor& sandbox_monitor,
-         std::atomic<bool>& is_stopping)
+         StateDirectory& state_directory, ChangeSupervisor& change_supervisor, std::atomic<bool>& is_stopping)
       : configuration_(configuration),
         credentials_(credentials),
         components_(components),
         state_directory_(state_directory),
         change_supervisor_(change_supervisor),
-        sandbox_monitor_(sandbox_monitor),
         is_stopping_(is_stopping),
         workers_(configuration.worker_thread_count.value_or(
                      std::max(kOtherWorkerCount, kWorkerCountPerStore * configuration.store.locations.size())),
@@ -155,8 +152,6 @@ class Daemon {
       return false;
     }
     faults_.record_result("state_directory", state_directory_.get_fault());
-    // A change can add watches. A restart before its confirmation would roll it back.
-    if (!change_supervisor_.needs_restart(TimePoint::max())) sandbox_monitor_.add_directories(configuration_);
     faults_.record_result("api", servers_->start_api_server());
     faults_.record_result("metrics", servers_->start_metrics_server());
     faults_.record_result("log", check_log_output());
@@ -275,7 +270,6 @@ class Daemon {
   const DaemonComponents& components_;
   StateDirectory& state_directory_;
   ChangeSupervisor& change_supervisor_;
-  SandboxMonitor& sandbox_monitor_;
   std::atomic<bool>& is_stopping_;
   const TimePoint start_time_ = TimePoint::clock::now();
   const bool has_ports_ = !configuration_.node.ports.empty();
@@ -313,7 +307,6 @@ class Daemon {
 /// at the start and the rollback of each change.
 Result<> run_until_stop_signal(NodeConfiguration& configuration, std::unique_ptr<Credentials> credentials,
                                const DaemonComponents& components) {
-  SandboxMonitor sandbox_monitor(configuration);
   std::optional<StateBinding> binding;
   if (credentials->get_identity().role == Role::Satellite)
     binding.emplace(get_state_binding_path(configuration.path), configuration.state_directory);
@@ -326,8 +319,7 @@ Result<> run_until_stop_signal(NodeConfiguration& configuration, std::unique_ptr
     change_supervisor.prepare_start(state_directory.get_access_path(), TimePoint::clock::now());
     configure_log(configuration.log);
     std::jthread watchdog;  // Outlives the daemon, whose destructor waits for its threads.
-    Daemon daemon(configuration, *credentials, components, state_directory, change_supervisor, sandbox_monitor,
-                  is_stopping);
+    Daemon daemon(configuration, *credentials, components, state_directory, change_supervisor, is_stopping);
     Result<> result = daemon.run();
     if (!result && !change_supervisor.handle_start_failure(result.error())) return result;
     if (!is_stopping) watchdog = start_restart_watchdog();

@@ -5,8 +5,8 @@
 
 #include <fstream>
 
-#include "api/common/mount_table.hpp"
 #include "api/common/protected_files.hpp"
+#include "base/file_system/mount_table.hpp"
 #include "daemon/process/boot_time.hpp"
 #include "daemon/process/state_directory.hpp"
 #include "daemon/runtime/log.hpp"
@@ -16,7 +16,7 @@
 namespace crossflow {
 namespace {
 
-/// Earlier versions compare the record's first line with this file, so it holds a copy of the spool's ID.
+/// Up to 0.2.0, the record's first line is the contents of this file. The first start converts the record.
 constexpr const char* kLegacyIdFileName = "/state.id";
 /// The last line of a record that names a spool. Without it, the record can name only the contents of that file.
 constexpr std::string_view kSpoolRecordMarker = "spool";
@@ -32,20 +32,11 @@ Result<> remove_durably(const std::string& path) {
   return file_system.sync_directory(get_parent_path(path));
 }
 
-/// Also recognizes a bind mount, which has no device of its own.
-bool is_mount_point(const std::string& path) {
-  if (has_mounted_volume(path)) return true;
-  if (struct statx status{};
-      statx(AT_FDCWD, path.c_str(), 0, 0, &status) == 0 && (status.stx_attributes_mask & STATX_ATTR_MOUNT_ROOT) != 0)
-    return (status.stx_attributes & STATX_ATTR_MOUNT_ROOT) != 0;
-  // Linux before 5.8 lacks that attribute.
-  std::ifstream mount_information("/proc/self/mountinfo");
-  return MountTable(mount_information).has_mount_point(resolve_links(path));
-}
-
-std::string find_mount_point(const std::string& directory) {
+/// A bind mount has no device of its own, and a Btrfs subvolume has no entry in the table.
+std::string find_mount_point(const MountTable& mounts, const std::string& directory) {
   std::filesystem::path path = resolve_links(std::filesystem::absolute(directory));
-  while (path.has_relative_path() && !is_mount_point(path)) path = path.parent_path();
+  while (path.has_relative_path() && !mounts.has_mount_point(path) && !has_mounted_volume(path))
+    path = path.parent_path();
   return path;
 }
 
@@ -131,12 +122,7 @@ Result<> StateBinding::bind_directory() {
         fmt::format("{}\n{}\n{}\n{}\n", current.spool_id, current.directory, current.mount_point, kSpoolRecordMarker);
     RETURN_IF_ERROR(replace_file(file_system, path_, as_byte_view(text)));
   }
-  // This follows the record, which may have named the old contents. Only a downgrade needs it, so an error is no fault.
-  if (read_legacy_id() != current.spool_id) {
-    std::ignore = replace_file(file_system, state_directory_ + kLegacyIdFileName, as_byte_view(current.spool_id));
-  } else if (previous == current) {
-    bound_versions_ = versions;
-  }
+  if (previous == current) bound_versions_ = versions;
   return {};
 }
 
@@ -148,8 +134,9 @@ StateBinding::FileVersion StateBinding::read_file_version(const std::string& pat
 }
 
 std::string StateBinding::find_separate_mount_point() const {
-  const std::string mount_point = find_mount_point(state_directory_);
-  return mount_point == find_mount_point(get_parent_path(path_)) ? "" : mount_point;
+  const MountTable mounts = MountTable::read().value_or(MountTable());
+  const std::string mount_point = find_mount_point(mounts, state_directory_);
+  return mount_point == find_mount_point(mounts, get_parent_path(path_)) ? "" : mount_point;
 }
 
 std::string StateBinding::read_spool_id() const {

@@ -7,7 +7,7 @@
 
 namespace crossflow {
 
-/// Compares devices, because a service sandbox adds bind mounts that a mount table would count as the volume.
+/// Compares devices, because a container's bind mount of the mount point is not the volume.
 bool has_mounted_volume(const std::string& mount_point);
 /// Returns the mount points that the file `table_path`, in the format of fstab(5), lists at or above `directory`.
 std::vector<std::string> list_required_mount_points(const std::string& table_path, const std::string& directory);

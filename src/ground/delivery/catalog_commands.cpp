@@ -75,13 +75,9 @@ Result<> process_named_files(DeliveryScheduler& scheduler, const ReleaseOptions&
       .get_first_failure();
 }
 
-Result<> run_scheduler(DeliveryScheduler& scheduler, MountCheck& mount_check, bool should_follow) {
+Result<> run_scheduler(DeliveryScheduler& scheduler, bool should_follow) {
   for (std::string last_warning;; scheduler.wait_for_work(kIdleInterval)) {
     const Result<bool> has_work = scheduler.run_step(TimePoint::clock::now(), WallTime::clock::now());
-    if (Result<> result = mount_check.check_detachment(); !result) {
-      finish_publications([&] { return scheduler.stop_publications(); });
-      return result;
-    }
     if (!should_follow && has_work != true) return has_work.map([](bool) {});
     warn_about_retry(has_work.map([](bool) {}), last_warning);
   }
@@ -91,8 +87,6 @@ Result<> run_scheduler(DeliveryScheduler& scheduler, MountCheck& mount_check, bo
 
 Result<> run_deliver_command(const CatalogAddress& address, const ReleaseOptions& options) {
   RETURN_IF_ERROR(validate_delivery_options(options));
-  const std::jthread mount_monitor = start_detached_mount_monitor(
-      [](const std::string& reason) { fmt::print(stderr, "crossflow: warning: {}; restarting\n", reason); });
   DeliveryReporter reporter(options);
   ASSIGN_OR_RETURN(SchedulerSettings settings, make_settings(options, reporter));
   ASSIGN_OR_RETURN(const auto start_time, parse_time_option("--since", options.start_time));
@@ -129,7 +123,7 @@ Result<> run_deliver_command(const CatalogAddress& address, const ReleaseOptions
   DeliveryScheduler scheduler(*catalog, table, std::move(targets), std::move(settings));
   const TerminationGuard guard([&] { finish_publications([&] { return scheduler.stop_publications(); }); });
   const Result<> named_result = process_named_files(scheduler, options, reporter);
-  if (!options.should_abandon) RETURN_IF_ERROR(run_scheduler(scheduler, mount_check, options.should_follow));
+  if (!options.should_abandon) RETURN_IF_ERROR(run_scheduler(scheduler, options.should_follow));
   return named_result.and_then([&] { return reporter.get_outcome(); });
 }
 

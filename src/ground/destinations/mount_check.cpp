@@ -1,10 +1,7 @@
 #include "ground/destinations/mount_check.hpp"
 
-#include <filesystem>
-#include <fstream>
-
 #include "base/core/field_parser.hpp"
-#include "base/core/posix.hpp"
+#include "base/file_system/mount_table.hpp"
 
 namespace crossflow {
 namespace {
@@ -24,38 +21,11 @@ std::string escape_mount_path(std::string_view path) {
 
 }  // namespace
 
-std::string find_mount_point(std::string_view mount_table, const std::string& path) {
-  // By mount point, so ancestors come first: the device, and where `path` is in its file system.
-  std::map<std::string_view, std::pair<std::string_view, std::filesystem::path>> sources;
-  while (!mount_table.empty()) {
-    std::string_view line = take_field(mount_table, '\n');
-    std::string_view fields[5];
-    for (std::string_view& field : fields) field = take_field(line, ' ');
-    const auto& [id, parent_id, device, root, mount_point] = fields;
-    if (!contains_path(mount_point, path)) continue;
-    const std::filesystem::path source_path = fmt::format("/./{}/{}/", root, path.substr(mount_point.size()));
-    sources[mount_point] = {device, source_path.lexically_normal()};
-  }
-  if (sources.empty()) return "/";
-  auto mount = std::prev(sources.end());
-  while (mount != sources.begin() && std::prev(mount)->second == mount->second) --mount;
-  return std::string(mount->first);
-}
-
 Result<> MountCheck::check_directory(const std::string& directory) {
-  std::string mount_table;
-  if (!std::getline(std::ifstream("/proc/self/mountinfo"), mount_table, '\0'))
-    return make_errno_error(ErrorCode::Io, "cannot read /proc/self/mountinfo");
+  ASSIGN_OR_RETURN(const MountTable mounts, MountTable::read());
   const std::string path = escape_mount_path(directory);
-  const std::string mount_point = find_mount_point(mount_table, path);
-  const std::vector<std::string> detached_paths = detached_mounts_.list_detached_mounts();
+  const std::string mount_point = escape_mount_path(mounts.find_mount_point(directory).native());
   const std::lock_guard lock(mutex_);
-  for (const std::string& detached_path : detached_paths) {
-    if (!contains_path(detached_path, path)) continue;
-    detachment_result_ =
-        make_error(ErrorCode::Io, "the host has unmounted {} or made it private; restart this process", detached_path);
-    return detachment_result_;
-  }
   if (accepted_paths_ == std::pair(path, mount_point)) return {};
   ASSIGN_OR_RETURN(const std::string text, record_.read_text());
   bool needs_record = mount_point != "/";
@@ -70,11 +40,6 @@ Result<> MountCheck::check_directory(const std::string& directory) {
   if (needs_record) RETURN_IF_ERROR(record_.write_text(text + mount_point + "\n"));
   accepted_paths_ = {path, mount_point};
   return {};
-}
-
-Result<> MountCheck::check_detachment() {
-  const std::lock_guard lock(mutex_);
-  return detachment_result_;
 }
 
 }  // namespace crossflow

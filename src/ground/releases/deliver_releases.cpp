@@ -51,13 +51,9 @@ Result<DeliveryLoopSettings> make_settings(const ReleaseOptions& options, Delive
   return settings;
 }
 
-Result<> follow_log(DeliveryLoop& loop, MountCheck& mount_check, bool should_follow) {
+Result<> follow_log(DeliveryLoop& loop, bool should_follow) {
   for (std::string last_warning;;) {
     const Result<bool> has_more = loop.run_step(TimePoint::clock::now(), WallTime::clock::now());
-    if (Result<> result = mount_check.check_detachment(); !result) {
-      finish_publications([&] { return loop.stop_publications(); });
-      return result;
-    }
     if (has_more == true) continue;
     if (!should_follow) return has_more.and_then([&](bool) { return loop.check_completeness(); });
     warn_about_retry(has_more.map([](bool) {}), last_warning);
@@ -93,8 +89,6 @@ bool is_unknown_tenant(DeliveryStore& store, const std::string& tenant,
 
 Result<> deliver_releases(const ReleaseOptions& options) {
   RETURN_IF_ERROR(validate_delivery_options(options));
-  const std::jthread mount_monitor = start_detached_mount_monitor(
-      [](const std::string& reason) { fmt::print(stderr, "crossflow: warning: {}; restarting\n", reason); });
   DeliveryReporter reporter(options);
   ASSIGN_OR_RETURN(DeliveryLoopSettings settings, make_settings(options, reporter));
   ReleaseOptions store_options = options;
@@ -147,7 +141,7 @@ Result<> deliver_releases(const ReleaseOptions& options) {
   if (options.file_ids.empty()) {
     if (is_unknown_tenant(*store, *options.tenant, probe_store))
       fmt::print(stderr, "crossflow: note: tenant {} has no release log yet; check its spelling\n", *options.tenant);
-    RETURN_IF_ERROR(follow_log(loop, *mount_check, options.should_follow));
+    RETURN_IF_ERROR(follow_log(loop, options.should_follow));
   } else {
     RETURN_IF_ERROR(loop.deliver_named_files(options.file_ids, options.should_repeat));
   }

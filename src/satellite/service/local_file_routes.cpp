@@ -22,8 +22,8 @@ WriterState detect_writer_at(const std::string& path, const std::string& version
 
 }  // namespace
 
-void add_local_file_routes(HttpRouter& router, const std::vector<std::string>& node_paths) {
-  const auto list_paths = [node_paths](const HttpRequest&) { return HttpResponse{.body = encode_paths(node_paths)}; };
+void add_local_file_routes(HttpRouter& router, const ProtectedPaths& paths) {
+  const auto list_paths = [paths](const HttpRequest&) { return HttpResponse{.body = encode_json(paths)}; };
   router.add_route({"GET", "/v1/local-files/protected", {}, list_paths, /*admits_tenants=*/true});
   const auto describe_writer = [](const HttpRequest& request) {
     return HttpResponse{.body = encode_json(detect_writer_at(request.find_parameter("path").value_or(""),

@@ -20,16 +20,28 @@
 namespace crossflow {
 namespace {
 
-std::vector<std::string> list_node_paths(const NodeConfiguration& configuration) {
+ProtectedPaths list_protected_paths(const NodeConfiguration& configuration) {
+  // The files of the CA and of the host's other nodes are usually beside this node's.
+  const auto add_with_siblings = [](std::vector<std::string>& paths, const std::filesystem::path& path) {
+    paths.push_back(path);
+    if (path.has_extension()) paths.push_back(path.parent_path() / ('*' + path.extension().string()));
+  };
   const CredentialFiles& keys = configuration.credential_files;
-  return {configuration.state_directory,
-          get_spool_directory(configuration.state_directory),
-          std::filesystem::absolute(configuration.path),
-          get_state_binding_path(configuration.path),
-          get_state_binding_path(configuration.path) + kStartTimeSuffix,
-          keys.ca_certificate,
-          keys.certificate,
-          keys.private_key};
+  const std::string binding_path = get_state_binding_path(configuration.path);
+  ProtectedPaths result{.nameable_paths = {binding_path, binding_path + kStartTimeSuffix}};
+  for (const auto& path : {std::filesystem::absolute(configuration.path), keys.ca_certificate, keys.certificate})
+    add_with_siblings(result.nameable_paths, path);
+  // The packaged units read their secrets from the last two.
+  result.paths = {configuration.state_directory, get_spool_directory(configuration.state_directory),
+                  keys.ca_certificate.parent_path() / "issued", "/etc/crossflow/*.env", "/etc/crossflow/tenants"};
+  const std::string& rotated_path = configuration.operations.rotated_key_file;
+  for (const std::string& path : {keys.private_key.string(), rotated_path, rotated_path + ".pending"})
+    add_with_siblings(result.paths, path);
+  std::ranges::copy(configuration.protected_paths, std::back_inserter(result.paths));
+  // A key can share its file or its extension with a certificate.
+  std::erase_if(result.nameable_paths, [&](const auto& path) { return std::ranges::count(result.paths, path) != 0; });
+  std::ranges::copy(result.nameable_paths, std::back_inserter(result.paths));
+  return result;
 }
 
 class SatelliteService final : public RoleService {
@@ -38,7 +50,7 @@ class SatelliteService final : public RoleService {
       : node_(std::move(node)),
         uploads_(environment.node.file_system, environment.node.state_directory, environment.node.executor),
         transfers_(*node_, environment.tasks, uploads_),
-        node_paths_(list_node_paths(environment.configuration)),
+        protected_paths_(list_protected_paths(environment.configuration)),
         watch_environment_{environment.node.credentials.get_identity().name,
                            environment.node.state_directory + "/watch",
                            protected_files_,
@@ -54,7 +66,7 @@ class SatelliteService final : public RoleService {
   Node& get_node() override { return *node_; }
   void add_routes(HttpRouter& router) override {
     add_transfer_routes(router, &transfers_, [this] { ++refused_file_count_; });
-    add_local_file_routes(router, node_paths_);
+    add_local_file_routes(router, protected_paths_);
   }
   void add_counters(NodeReport& report) const override {
     report.intake.refused_files = refused_file_count_;
@@ -80,8 +92,8 @@ class SatelliteService final : public RoleService {
   UploadJournal uploads_;
   TransferService transfers_;
   std::atomic<std::uint64_t> refused_file_count_ = 0;
-  const std::vector<std::string> node_paths_;
-  ProtectedFiles protected_files_{node_paths_};
+  const ProtectedPaths protected_paths_;
+  ProtectedFiles protected_files_{protected_paths_};
   const WatchEnvironment watch_environment_;
   std::list<DirectoryWatcher> watchers_;
   SatelliteOperations operations_;

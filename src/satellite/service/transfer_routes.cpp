@@ -167,7 +167,7 @@ TransferHandler make_change_handler(const TransferService::Change& change) {
 
 TransferHandler make_submit_handler(const std::function<void()>& on_refusal) {
   // It recognizes each node's state directory and spool by their entries.
-  const auto protected_files = std::make_shared<ProtectedFiles>(std::vector<std::string>());
+  const auto protected_files = std::make_shared<ProtectedFiles>(ProtectedPaths());
   return [on_refusal, protected_files](TransferService& service, const HttpRequest& request) {
     Result<HttpResponse> response = submit_file(service, *protected_files, request);
     if (!response && response.error().code == ErrorCode::NoSpace) {

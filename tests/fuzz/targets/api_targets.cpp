@@ -103,7 +103,7 @@ std::vector<std::string> make_response_seeds() {
           encode_json(EventPage{{status}, "0-1"}),
           encode_json(NodeReport{.watches = {{.entries = {{"a", "rejected", "b"}}}}}),
           encode_json(WriterState::Present),
-          encode_paths({"/state"}),
+          encode_json(ProtectedPaths{{"/state", "/a.toml"}, {"/a.toml"}}),
           encode_json(Error{ErrorCode::NoSpace, "the spool is full"})};
 }
 
