@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <cstring>
+#include <functional>
 #include <utility>
 
 #include "base/core/error.hpp"
@@ -74,6 +75,18 @@ void Decoder::solve_symbols(SymbolOutputs slots, std::size_t symbol_bytes) {
   CROSSFLOW_CHECK(is_complete() && slots.size() == symbol_count_);
   if (solutions_.empty()) return;
 
+  // A link mixes only the rows that it has lost, so most slots are no input of any solution.
+  std::array<std::uint8_t*, kMaxCodedSymbols> input_slots;
+  std::size_t input_count = 0;
+  CoefficientRow used_columns{};
+  for (const CoefficientRow& solution : solutions_)
+    std::ranges::transform(used_columns, solution, used_columns.begin(), std::bit_or());
+  for (std::size_t slot = 0; slot < symbol_count_; ++slot) {
+    if (used_columns[slot] == 0) continue;
+    for (CoefficientRow& solution : solutions_) solution[input_count] = solution[slot];
+    input_slots[input_count++] = slots[slot];
+  }
+
   // Each output replaces one of the inputs, so each range of bytes is computed in a scratch buffer first.
   alignas(kCodingVectorBytes) std::array<std::uint8_t, kScratchBytes> scratch;
   const std::size_t chunk_bytes = kScratchBytes / solutions_.size() / kCodingVectorBytes * kCodingVectorBytes;
@@ -83,8 +96,8 @@ void Decoder::solve_symbols(SymbolOutputs slots, std::size_t symbol_bytes) {
 
   for (std::size_t offset = 0; offset < symbol_bytes; offset += chunk_bytes) {
     const std::size_t byte_count = std::min(chunk_bytes, symbol_bytes - offset);
-    for (std::size_t slot = 0; slot < symbol_count_; ++slot) inputs[slot] = slots[slot] + offset;
-    kernel_->mix_symbols(solutions_, {inputs.data(), symbol_count_}, {outputs.data(), solutions_.size()}, byte_count);
+    for (std::size_t slot = 0; slot < input_count; ++slot) inputs[slot] = input_slots[slot] + offset;
+    kernel_->mix_symbols(solutions_, {inputs.data(), input_count}, {outputs.data(), solutions_.size()}, byte_count);
     const auto* output = outputs.data();
     for (std::uint64_t mask = slot_mask_ & ~original_mask_; mask != 0; mask &= mask - 1) {
       std::memcpy(slots[get_lowest_index(mask)] + offset, *output++, byte_count);

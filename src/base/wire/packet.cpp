@@ -31,6 +31,8 @@ constexpr unsigned kRoundEndFlag = 8;
 constexpr unsigned kBackToBackFlag = 16;
 constexpr unsigned kMixtureBatchFlag = 32;
 constexpr unsigned kReportRequestShift = 6;
+/// In the bits above the generation index, unless those hold a mixture count.
+constexpr unsigned kPartialFlag = 1;
 
 constexpr Duration kMaxRemainingTime = 32'767ms;
 
@@ -44,9 +46,11 @@ void encode_data_header(const DataHeader& header, TimePoint now, std::uint8_t* o
   store_little_endian<std::uint32_t>(output + kDestination, batch.destination.value);
   store_little_endian<std::uint32_t>(output + kHandoffIdAndCodingIndex,
                                      header.handoff_id % kHandoffIdModulus + header.coding_index * kHandoffIdModulus);
-  store_little_endian<std::uint16_t>(output + kGenerationIndexAndMixtureCount,
-                                     batch.block.generation_index % kMaxGenerationCount +
-                                         subtract_saturating(header.batch_mixture_count, 1) * kMaxGenerationCount);
+  const std::size_t upper_bits =
+      header.batch_mixture_count > 0 ? header.batch_mixture_count - 1U : (header.is_partial ? kPartialFlag : 0);
+  store_little_endian<std::uint16_t>(
+      output + kGenerationIndexAndMixtureCount,
+      batch.block.generation_index % kMaxGenerationCount + upper_bits * kMaxGenerationCount);
   store_little_endian<std::uint16_t>(output + kRepairSeed, batch.block.repair_seed);
   store_little_endian<std::int16_t>(output + kDeadline, static_cast<std::int16_t>(remaining_time / 1ms));
   output[kGenerationSize] = batch.block.generation_size;
@@ -88,7 +92,11 @@ std::optional<DataHeader> parse_data_header(const std::uint8_t* input, TimePoint
   header->is_mixed = (flags & kMixedFlag) != 0;
   header->is_round_end = (flags & kRoundEndFlag) != 0;
   header->is_back_to_back = (flags & kBackToBackFlag) != 0;
-  if ((flags & kMixtureBatchFlag) != 0) header->batch_mixture_count = generation_field / kMaxGenerationCount + 1;
+  if ((flags & kMixtureBatchFlag) != 0) {
+    header->batch_mixture_count = generation_field / kMaxGenerationCount + 1;
+  } else {
+    header->is_partial = header->is_mixed && (generation_field / kMaxGenerationCount & kPartialFlag) != 0;
+  }
   if (header->has_mixture()) {
     header->mixture.basis_seed = input[kBasisSeed];
     std::copy_n(input + kMixtureVector, sizeof(MixtureVector), header->mixture.vector.begin());

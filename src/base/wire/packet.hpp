@@ -68,7 +68,8 @@ struct DataHeader {
   std::uint32_t handoff_id = 0;   ///< Consecutive from 0 in each direction of a session, modulo kHandoffIdModulus.
   std::uint8_t coding_index = 0;  ///< The index among the handoff's symbols, or among its mixtures if `is_mixed`.
   ReportRequest report_request = ReportRequest::Rank;
-  bool is_mixed = false;                 ///< The sender has made this symbol from all symbols of the handoff.
+  bool is_mixed = false;                 ///< The sender has made this symbol from the symbols of the handoff.
+  bool is_partial = false;               ///< With `is_mixed`: made from only the handoff's rows in batch.row_mask.
   bool is_round_end = false;             ///< The sender has no further packet of this handoff until it gets feedback.
   bool is_back_to_back = false;          ///< Of full size, and sent together with the preceding packet number.
   std::uint8_t batch_mixture_count = 0;  ///< The size of a handoff of mixtures; 0 for a handoff of rows.
@@ -76,6 +77,7 @@ struct DataHeader {
 
   /// True if this sender or an earlier one has mixed the symbol.
   [[nodiscard]] bool has_mixture() const { return is_mixed || batch_mixture_count > 0; }
+  /// If `is_partial`, it counts only the mixed rows.
   [[nodiscard]] std::size_t get_handoff_size() const {
     return batch_mixture_count > 0 ? batch_mixture_count : static_cast<std::size_t>(std::popcount(batch.row_mask));
   }

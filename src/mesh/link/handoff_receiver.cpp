@@ -11,8 +11,19 @@ namespace crossflow {
 namespace {
 
 /// Coded repair needs only ranks. Masks spare the sender from returning delivered rows if the link fails, but cost 2 to
-/// 9 bytes each, so one feedback has at most this many.
+/// 9 bytes each, so one feedback has at most this many beside the new ones.
 constexpr std::size_t kMaxOptionalMasks = 8;
+
+/// Returns the coefficients of a mixed packet over all symbols of its handoff, which has `handoff_row_mask`.
+CoefficientRow expand_coefficients(const DataHeader& header, std::uint64_t handoff_row_mask) {
+  const CoefficientRow coefficients = make_handoff_coefficients(header);
+  if (!header.is_partial) return coefficients;
+  CoefficientRow expanded{};
+  const std::uint8_t* coefficient = coefficients.data();
+  for (std::uint64_t mask = header.batch.row_mask; mask != 0; mask &= mask - 1)
+    expanded[count_lower_bits(handoff_row_mask, std::countr_zero(mask))] = *coefficient++;
+  return expanded;
+}
 
 }  // namespace
 
@@ -37,10 +48,10 @@ bool HandoffReceiver::handle_packet(const DataHeader& header, Symbol symbol, Tim
     return ends_round;
   }
 
-  Handoff* handoff = id < first_id_ ? nullptr : find_or_open_handoff(id, header.get_handoff_size());
+  Handoff* handoff = id < first_id_ ? nullptr : find_or_open_handoff(id, header);
   if (id < first_id_ || (handoff != nullptr && handoff->is_complete)) {
     ++counters_.non_innovative_packets;
-    has_diverged_ |= contradicts_completed_handoff(id, header.get_handoff_size());
+    has_diverged_ |= !header.is_partial && contradicts_completed_handoff(id, header.get_handoff_size());
     open_round_id_.reset();  // The completion has already caused feedback.
     return interrupts_round;
   }
@@ -51,11 +62,12 @@ bool HandoffReceiver::handle_packet(const DataHeader& header, Symbol symbol, Tim
   }
 
   Decoder& decoder = *handoff->decoder;
-  if (!(header.is_mixed ? decoder.add_mixture(make_handoff_coefficients(header))
+  if (!(header.is_mixed ? decoder.add_mixture(expand_coefficients(header, handoff->row_mask))
                         : decoder.add_original(header.coding_index))) {
     ++counters_.non_innovative_packets;
     return ends_round;
   }
+  handoff->has_new_mask |= !header.is_mixed;
   accept_symbol(header, std::move(symbol), now);
   if (!decoder.is_complete()) return ends_round;
   open_round_id_.reset();
@@ -70,16 +82,20 @@ bool HandoffReceiver::contradicts_completed_handoff(std::uint64_t id, std::size_
 }
 
 /// Returns nullptr if the packet exceeds a limit or contradicts an earlier packet of its handoff.
-HandoffReceiver::Handoff* HandoffReceiver::find_or_open_handoff(std::uint64_t id, std::size_t symbol_count) {
+HandoffReceiver::Handoff* HandoffReceiver::find_or_open_handoff(std::uint64_t id, const DataHeader& header) {
   const std::size_t index = id - first_id_;
   if (index >= kMaxOpenHandoffs) return nullptr;
   while (handoffs_.size() <= index) handoffs_.emplace_back();
   Handoff& handoff = handoffs_[index];
   if (handoff.is_complete) return &handoff;
+  // A partial mixture answers a report, so it never opens a handoff.
+  if (header.is_partial) return (header.batch.row_mask & ~handoff.row_mask) == 0 ? &handoff : nullptr;
+  const std::size_t symbol_count = header.get_handoff_size();
   if (handoff.decoder) return handoff.symbol_count == symbol_count ? &handoff : nullptr;
 
   if (!reserve_credit(symbol_count)) return nullptr;
   handoff.symbol_count = static_cast<std::uint8_t>(symbol_count);
+  handoff.row_mask = header.batch_mixture_count > 0 ? 0 : header.batch.row_mask;
   handoff.decoder.emplace(symbol_count);
   return &handoff;
 }
@@ -157,7 +173,7 @@ void HandoffReceiver::release_symbols(std::size_t count) {
   released_symbols_ += std::min(count, delivered_symbols_ - released_symbols_);
 }
 
-std::uint32_t HandoffReceiver::fill_feedback(Feedback& feedback, MutableByteView report_buffer) {
+std::uint32_t HandoffReceiver::fill_feedback(Feedback& feedback, bool reports_new_masks, MutableByteView report_buffer) {
   check_conservation();
   advertised_limit_ = limit_;
   granted_symbols_ = std::max(granted_symbols_, released_symbols_ + limit_);
@@ -169,16 +185,17 @@ std::uint32_t HandoffReceiver::fill_feedback(Feedback& feedback, MutableByteView
   HandoffReportWriter writer(report_buffer);
   std::size_t mask_count = 0;
   std::uint32_t index = feedback.skipped_handoffs;
-  for (const Handoff& handoff : handoffs_ | std::views::drop(index)) {
+  for (Handoff& handoff : handoffs_ | std::views::drop(index)) {
     HandoffReport report{.is_complete = handoff.is_complete};
     if (handoff.decoder) {
       report.rank = static_cast<std::uint8_t>(handoff.decoder->get_rank());
-      if (needs_masks_ || mask_count++ < kMaxOptionalMasks) {
+      if (needs_masks_ || (reports_new_masks && handoff.has_new_mask) || mask_count++ < kMaxOptionalMasks) {
         report.missing_mask = make_low_mask(handoff.symbol_count) & ~handoff.decoder->get_original_mask();
       }
     }
     feedback.is_truncated = !writer.append_report(report);
     if (feedback.is_truncated) break;
+    handoff.has_new_mask = false;
     ++index;
   }
   feedback.handoff_reports = writer.get_bytes();

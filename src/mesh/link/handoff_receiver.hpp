@@ -21,7 +21,8 @@ class HandoffReceiver {
   void deliver_received_rows(TimePoint now);
   /// Sets the credit and handoff fields of `feedback`, which then refers to `report_buffer`. The reports start after
   /// feedback.skipped_handoffs. Returns the value of that field which continues them, or 0 if they are complete.
-  std::uint32_t fill_feedback(Feedback& feedback, MutableByteView report_buffer);
+  /// With `reports_new_masks`, the first report after each change of a handoff has its mask, for an early release.
+  std::uint32_t fill_feedback(Feedback& feedback, bool reports_new_masks, MutableByteView report_buffer);
 
   /// Returns true if the limit now differs so much from the advertised one that the sender needs feedback.
   bool set_limit(std::size_t symbols);
@@ -34,12 +35,14 @@ class HandoffReceiver {
  private:
   struct Handoff {
     std::optional<Decoder> decoder;  // Set from the first packet until completion.
+    std::uint64_t row_mask = 0;
     std::uint8_t symbol_count = 0;
     bool is_complete = false;
+    bool has_new_mask = false;  // An original has arrived since the last report.
   };
 
   [[nodiscard]] bool contradicts_completed_handoff(std::uint64_t id, std::size_t symbol_count) const;
-  Handoff* find_or_open_handoff(std::uint64_t id, std::size_t symbol_count);
+  Handoff* find_or_open_handoff(std::uint64_t id, const DataHeader& header);
   void complete_handoff(Handoff& handoff);
   bool reserve_credit(std::size_t symbol_count);
   [[nodiscard]] bool can_join_batch(const DataHeader& header, std::uint64_t row_mask) const;

@@ -17,6 +17,13 @@ namespace {
   prefetch_bytes(reinterpret_cast<const std::uint8_t*>(batch.symbols.data()), std::span(batch.symbols).size_bytes());
 }
 
+/// Returns the index of each bit of `mask` among the bits of `held_mask`, which contains it.
+std::uint64_t to_held_indexes(std::uint64_t mask, std::uint64_t held_mask) {
+  std::uint64_t index_mask = 0;
+  for (; mask != 0; mask &= mask - 1) index_mask |= std::uint64_t{1} << count_lower_bits(held_mask, std::countr_zero(mask));
+  return index_mask;
+}
+
 /// A mixture of rows is itself a member of a basis. A mixture of mixtures stays in the basis of its inputs.
 MixtureName make_mixture_name(const SymbolBatch& batch, const DataHeader& header, const CoefficientRow& coefficients) {
   if (batch.has_mixtures())
@@ -60,7 +67,8 @@ void HandoffSender::add_batch(SymbolBatch batch, const ProactiveRepair& proactiv
   ++counters_.sent_handoffs;
   counters_.relayed_mixtures += batch.mixtures.count;
   Handoff& handoff = handoffs_.emplace_back();
-  handoff.unconfirmed_mask = make_low_mask(symbol_count);
+  handoff.unconfirmed_mask = handoff.held_mask = make_low_mask(symbol_count);
+  handoff.row_mask = batch.header.row_mask;
   handoff.symbol_count = static_cast<std::uint8_t>(symbol_count);
   handoff.batch = std::move(batch);
   start_round(next_id_++, handoff, symbol_count, proactive);
@@ -107,6 +115,7 @@ void HandoffSender::handle_feedback(const Feedback& feedback, std::uint64_t data
       confirm_handoff(*handoff);
     } else if (handoff->queued_packets == 0 && handoff->last_packet_number <= feedback.highest_packet_number) {
       wait_for_deferred_packets(*handoff);
+      if (has_early_release_) release_confirmed_rows(*handoff);
       handoff->is_repairing = true;
       start_round(id, *handoff, handoff->symbol_count - report.rank, proactive);
     }
@@ -114,13 +123,27 @@ void HandoffSender::handle_feedback(const Feedback& feedback, std::uint64_t data
   remove_confirmed_handoffs();
 }
 
+/// A handoff of mixtures stays whole: it is short, and a packet could not name a part of it.
+void HandoffSender::release_confirmed_rows(Handoff& handoff) {
+  if (handoff.batch.has_mixtures() || handoff.unconfirmed_mask == handoff.held_mask) return;
+  unconfirmed_symbols_ -= std::popcount(handoff.held_mask & ~handoff.unconfirmed_mask);
+  std::vector<Symbol>& symbols = handoff.batch.symbols;
+  std::size_t kept_count = 0;
+  for (std::uint64_t mask = handoff.unconfirmed_mask; mask != 0; mask &= mask - 1)
+    std::swap(symbols[kept_count++], symbols[count_lower_bits(handoff.held_mask, std::countr_zero(mask))]);
+  symbols.resize(kept_count);
+  handoff.batch.header.row_mask = select_rows(handoff.row_mask, handoff.unconfirmed_mask);
+  handoff.held_mask = handoff.unconfirmed_mask;
+}
+
 void HandoffSender::confirm_handoff(Handoff& handoff) {
-  CROSSFLOW_CHECK(!handoff.is_confirmed && handoff.symbol_count <= unconfirmed_symbols_);
+  const auto held_count = static_cast<std::size_t>(std::popcount(handoff.held_mask));
+  CROSSFLOW_CHECK(!handoff.is_confirmed && held_count <= unconfirmed_symbols_);
   wait_for_deferred_packets(handoff);
   handoff.is_confirmed = true;
   handoff.batch.symbols = std::vector<Symbol>();
   queued_packets_ -= std::exchange(handoff.queued_packets, 0);
-  unconfirmed_symbols_ -= handoff.symbol_count;
+  unconfirmed_symbols_ -= held_count;
 }
 
 void HandoffSender::remove_confirmed_handoffs() {
@@ -161,19 +184,23 @@ void HandoffSender::send_round_packets(Handoff& handoff, std::size_t packet_coun
   DataHeader& header = burst.header;
   header.batch = batch.header;
   header.batch_mixture_count = batch.mixtures.count;
-  header.is_mixed = false;
+  header.batch.row_mask = handoff.row_mask;
+  header.is_mixed = header.is_partial = false;
   for (; packet_count > 0 && handoff.queued_mask != 0; --packet_count) {
     const auto index = static_cast<std::uint8_t>(std::countr_zero(handoff.queued_mask));
     handoff.queued_mask &= handoff.queued_mask - 1;
+    const std::size_t held_index = count_lower_bits(handoff.held_mask, index);
     if (burst.offload == nullptr) {
-      for (std::size_t ahead = index == 0 ? 0 : kPrefetchDistance; ahead <= kPrefetchDistance; ++ahead)
-        prefetch_row(batch, index + ahead);
+      for (std::size_t ahead = held_index == 0 ? 0 : kPrefetchDistance; ahead <= kPrefetchDistance; ++ahead)
+        prefetch_row(batch, held_index + ahead);
     }
     header.coding_index = index;
     if (batch.has_mixtures()) header.mixture = {batch.mixtures.basis_seed, batch.mixtures.vectors[index]};
-    send_symbol(handoff, {&batch.symbols[index], 1}, burst);
+    send_symbol(handoff, {&batch.symbols[held_index], 1}, burst);
   }
   header.is_mixed = true;
+  header.is_partial = batch.header.row_mask != handoff.row_mask;
+  header.batch.row_mask = batch.header.row_mask;
   header.batch.padding_bytes = 0;
   while (packet_count > 0) {
     const std::size_t group_size = std::min(packet_count, kBasisSize);
@@ -239,7 +266,7 @@ std::vector<SymbolBatch> HandoffSender::take_unconfirmed_batches() {
   for (Handoff& handoff : handoffs_) {
     if (handoff.is_confirmed) continue;
     wait_for_deferred_packets(handoff);
-    batches.push_back(handoff.batch.extract_symbols(handoff.unconfirmed_mask));
+    batches.push_back(handoff.batch.extract_symbols(to_held_indexes(handoff.unconfirmed_mask, handoff.held_mask)));
     confirm_handoff(handoff);
   }
   remove_confirmed_handoffs();

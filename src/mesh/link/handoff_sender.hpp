@@ -14,7 +14,8 @@
 namespace crossflow {
 
 /// A handoff is sent in rounds: first its symbols, then after each report the remaining deficit. No state is kept for
-/// single packets.
+/// single packets. With early release, a round frees the rows that a report's mask has confirmed, and mixes only the
+/// others (journal/early-release.md).
 class HandoffSender {
  public:
   HandoffSender(const LinkSettings& settings, PacketSealer& sealer, LinkCounters& counters);
@@ -26,6 +27,8 @@ class HandoffSender {
   void add_batch(SymbolBatch batch, const ProactiveRepair& proactive);
   /// `data_packet_count` is the number of data packets up to the highest packet that `feedback` reports.
   void handle_feedback(const Feedback& feedback, std::uint64_t data_packet_count, const ProactiveRepair& proactive);
+  /// Requires kEarlyReleaseFeature.
+  void enable_early_release() { has_early_release_ = true; }
   /// Sends `packet_count` packets, at most get_queued_packets(): repairs, then express handoffs, then the others.
   /// Returns their total size.
   ByteCount send_packets(std::size_t packet_count, TimePoint now, DatagramSink& sink);
@@ -41,9 +44,11 @@ class HandoffSender {
 
  private:
   struct Handoff {
-    // Bit i of these masks is symbol i of the batch.
+    // Bit i of these three masks is symbol i of the first round.
     std::uint64_t queued_mask = 0;
     std::uint64_t unconfirmed_mask = 0;
+    std::uint64_t held_mask = 0;  // Those that `batch` still has.
+    std::uint64_t row_mask = 0;   // Of the first round.
     std::uint64_t last_packet_number = 0;
     PacketOffload::Ticket ticket = 0;     // Of the last deferred packet.
     std::uint8_t next_mixture_index = 0;  // Wraps: 256 mixtures have far more than the rank of any handoff.
@@ -67,6 +72,7 @@ class HandoffSender {
   [[nodiscard]] bool expects_reports() const { return report_request_ != ReportRequest::None; }
   void start_round(std::uint64_t id, Handoff& handoff, std::size_t missing_rank, const ProactiveRepair& proactive);
   void wait_for_deferred_packets(const Handoff& handoff) const;
+  void release_confirmed_rows(Handoff& handoff);
   void confirm_handoff(Handoff& handoff);
   void remove_confirmed_handoffs();
   void send_round_packets(Handoff& handoff, std::size_t packet_count, Burst& burst);
@@ -79,6 +85,7 @@ class HandoffSender {
   ReportRequest report_request_;
   std::size_t symbol_bytes_;
   std::size_t stored_bytes_;
+  bool has_early_release_ = false;
   bool has_diverged_ = false;
 
   std::uint64_t first_id_ = 0;  // Of handoffs_.front().

@@ -41,6 +41,9 @@ constexpr Duration kMaxFadeQueueTime = 200ms;
 constexpr Duration kMaxRoundTripTimeout = 3s;
 constexpr Duration kBlackHoleProbeInterval = 500ms;
 
+/// A mask takes about 4 bytes for each 12 symbols, so the masks of a link use at most an eighth of such a direction.
+bool can_carry_masks(Rate feedback_rate, Rate data_rate) { return 500 * feedback_rate >= data_rate; }
+
 /// A handoff that loses a packet needs a second round, unless proactive mixtures cover the loss. Covering half of such
 /// handoffs costs 1% of the link.
 Duration get_hold_time(Duration round_time, double loss_event_rate) {
@@ -196,6 +199,7 @@ void LinkSession::handle_feedback(const Feedback& feedback, bool is_current_epoc
   if (!is_current_epoch) return;
   const std::uint64_t data_packet_count =
       subtract_saturating(sent_packets_.get_acknowledged().data_packet_count, earlier_data_packet_count_);
+  if (has_early_release()) handoff_sender_->enable_early_release();
   handoff_sender_->handle_feedback(feedback, data_packet_count, get_proactive_repair());
 }
 
@@ -418,8 +422,9 @@ std::uint32_t LinkSession::send_control_packet(bool is_probe, std::uint32_t skip
     Feedback& feedback = packet.feedback.emplace();
     feedback.skipped_handoffs = skipped_handoffs;
     arrivals_.fill_feedback(feedback, now);
+    const bool reports_new_masks = has_early_release() && can_carry_masks(capacity_.get_link_rate(), receive_rate_);
     skipped_handoffs =
-        handoff_receiver_->fill_feedback(feedback, {report_buffer.data(), free_bytes - kMaxFeedbackFieldBytes});
+        handoff_receiver_->fill_feedback(feedback, reports_new_masks, {report_buffer.data(), free_bytes - kMaxFeedbackFieldBytes});
     messages_.fill_feedback(feedback);
     free_bytes -= kMaxFeedbackFieldBytes + feedback.handoff_reports.size();
   }
@@ -524,10 +529,12 @@ bool LinkSession::has_ended(TimePoint now) const {
 ProactiveRepair LinkSession::get_proactive_repair() const {
   const std::size_t window = std::min(send_limit_, status_.outstanding_symbols + status_.credit_symbols);
   const Duration window_time = window * settings_.symbol_format.get_symbol_bytes() / status_.capacity;
+  // After an early release, a second round occupies only the memory of the lost symbols.
+  const bool releases_early = has_early_release() && can_carry_masks(receive_rate_, capacity_.get_link_rate());
   // A backhaul loses packets only when it is overloaded, and then extra packets do harm.
   return {is_backhaul_ ? 0 : capacity_.get_loss_event_rate(),
           !is_congested_ && pacer_.get_utilization() < kSpareUtilization,
-          get_min_proactive_margin(to_seconds(window_time) / to_seconds(round_time_ + 1ns))};
+          releases_early ? std::nullopt : get_min_proactive_margin(to_seconds(window_time) / to_seconds(round_time_ + 1ns))};
 }
 
 std::size_t LinkSession::get_sendable_packets(TimePoint now) const {

@@ -73,6 +73,7 @@ class LinkSession final : public Session {
   void send_control_packets(bool is_probe, TimePoint now, DatagramSink& sink);
   std::uint32_t send_control_packet(bool is_probe, std::uint32_t skipped_handoffs, TimePoint now, DatagramSink& sink);
 
+  [[nodiscard]] bool has_early_release() const { return (status_.features & kEarlyReleaseFeature) != 0; }
   [[nodiscard]] ProactiveRepair get_proactive_repair() const;
   [[nodiscard]] std::size_t get_sendable_packets(TimePoint now) const;
   [[nodiscard]] bool must_reset_handoffs() const;

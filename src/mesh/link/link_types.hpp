@@ -18,7 +18,8 @@ namespace crossflow {
 using FeatureSet = std::uint64_t;
 inline constexpr FeatureSet kOperationsFeature = 1;  ///< Telemetry, commands and uploads.
 inline constexpr FeatureSet kBackhaulFeature = 16;   ///< The messages of backhaul.proto that 0.3.0 lacks.
-inline constexpr FeatureSet kSupportedFeatures = kOperationsFeature | kBackhaulFeature;
+inline constexpr FeatureSet kEarlyReleaseFeature = 4;  ///< Mixtures of only the unconfirmed rows of a handoff.
+inline constexpr FeatureSet kSupportedFeatures = kEarlyReleaseFeature | kOperationsFeature | kBackhaulFeature;
 
 class BackhaulGroup;
 class RepairScheme;

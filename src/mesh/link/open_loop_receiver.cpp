@@ -21,7 +21,7 @@ void OpenLoopReceiver::start_period(std::unique_ptr<PacketCipher> cipher, TimePo
   handoffs_.emplace(settings_, observer_, counters_);
   handoffs_->set_limit(std::numeric_limits<std::size_t>::max());
   Feedback unsent_feedback;  // A limit takes effect with the feedback that states it.
-  handoffs_->fill_feedback(unsent_feedback, {});
+  handoffs_->fill_feedback(unsent_feedback, /*reports_new_masks=*/false, {});
   wake_time_ = now + kSessionTimeout;
 }
 
