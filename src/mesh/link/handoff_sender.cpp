@@ -114,6 +114,8 @@ void HandoffSender::handle_feedback(const Feedback& feedback, std::uint64_t data
     if (report.is_complete || report.rank >= handoff->symbol_count || handoff->unconfirmed_mask == 0) {
       confirm_handoff(*handoff);
     } else if (handoff->queued_packets == 0 && handoff->last_packet_number <= feedback.highest_packet_number) {
+      // No round could complete the handoff if a mask has confirmed a row that the peer lacks.
+      has_diverged_ |= std::popcount(handoff->unconfirmed_mask) + report.rank < handoff->symbol_count;
       wait_for_deferred_packets(*handoff);
       if (has_early_release_) release_confirmed_rows(*handoff);
       handoff->is_repairing = true;

@@ -39,7 +39,7 @@ class HandoffSender {
   [[nodiscard]] std::size_t get_unconfirmed_symbols() const { return unconfirmed_symbols_; }
   [[nodiscard]] std::size_t get_outstanding_symbols() const { return added_symbols_ - settled_symbols_; }
   [[nodiscard]] std::size_t get_credit_symbols() const;
-  /// True once the peer has reported a handoff as incomplete that this end has already discarded as confirmed.
+  /// True once the peer has reported symbols as missing that this end has already discarded as confirmed.
   [[nodiscard]] bool has_diverged() const { return has_diverged_; }
 
  private:
