@@ -173,7 +173,8 @@ void HandoffReceiver::release_symbols(std::size_t count) {
   released_symbols_ += std::min(count, delivered_symbols_ - released_symbols_);
 }
 
-std::uint32_t HandoffReceiver::fill_feedback(Feedback& feedback, bool reports_new_masks, MutableByteView report_buffer) {
+std::uint32_t HandoffReceiver::fill_feedback(Feedback& feedback, bool reports_new_masks,
+                                             MutableByteView report_buffer) {
   check_conservation();
   advertised_limit_ = limit_;
   granted_symbols_ = std::max(granted_symbols_, released_symbols_ + limit_);

@@ -20,7 +20,8 @@ namespace {
 /// Returns the index of each bit of `mask` among the bits of `held_mask`, which contains it.
 std::uint64_t to_held_indexes(std::uint64_t mask, std::uint64_t held_mask) {
   std::uint64_t index_mask = 0;
-  for (; mask != 0; mask &= mask - 1) index_mask |= std::uint64_t{1} << count_lower_bits(held_mask, std::countr_zero(mask));
+  for (; mask != 0; mask &= mask - 1)
+    index_mask |= std::uint64_t{1} << count_lower_bits(held_mask, std::countr_zero(mask));
   return index_mask;
 }
 

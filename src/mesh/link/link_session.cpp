@@ -423,8 +423,8 @@ std::uint32_t LinkSession::send_control_packet(bool is_probe, std::uint32_t skip
     feedback.skipped_handoffs = skipped_handoffs;
     arrivals_.fill_feedback(feedback, now);
     const bool reports_new_masks = has_early_release() && can_carry_masks(capacity_.get_link_rate(), receive_rate_);
-    skipped_handoffs =
-        handoff_receiver_->fill_feedback(feedback, reports_new_masks, {report_buffer.data(), free_bytes - kMaxFeedbackFieldBytes});
+    skipped_handoffs = handoff_receiver_->fill_feedback(feedback, reports_new_masks,
+                                                        {report_buffer.data(), free_bytes - kMaxFeedbackFieldBytes});
     messages_.fill_feedback(feedback);
     free_bytes -= kMaxFeedbackFieldBytes + feedback.handoff_reports.size();
   }
@@ -534,7 +534,8 @@ ProactiveRepair LinkSession::get_proactive_repair() const {
   // A backhaul loses packets only when it is overloaded, and then extra packets do harm.
   return {is_backhaul_ ? 0 : capacity_.get_loss_event_rate(),
           !is_congested_ && pacer_.get_utilization() < kSpareUtilization,
-          releases_early ? std::nullopt : get_min_proactive_margin(to_seconds(window_time) / to_seconds(round_time_ + 1ns))};
+          releases_early ? std::nullopt
+                         : get_min_proactive_margin(to_seconds(window_time) / to_seconds(round_time_ + 1ns))};
 }
 
 std::size_t LinkSession::get_sendable_packets(TimePoint now) const {

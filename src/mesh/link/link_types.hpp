@@ -16,8 +16,8 @@ namespace crossflow {
 /// One bit for each optional part of the wire format. A node uses such a part only if LinkStatus::features has its bit,
 /// so a fleet can be upgraded node by node (docs/link-protocol.md).
 using FeatureSet = std::uint64_t;
-inline constexpr FeatureSet kOperationsFeature = 1;  ///< Telemetry, commands and uploads.
-inline constexpr FeatureSet kBackhaulFeature = 16;   ///< The messages of backhaul.proto that 0.3.0 lacks.
+inline constexpr FeatureSet kOperationsFeature = 1;    ///< Telemetry, commands and uploads.
+inline constexpr FeatureSet kBackhaulFeature = 16;     ///< The messages of backhaul.proto that 0.3.0 lacks.
 inline constexpr FeatureSet kEarlyReleaseFeature = 4;  ///< Mixtures of only the unconfirmed rows of a handoff.
 inline constexpr FeatureSet kSupportedFeatures = kEarlyReleaseFeature | kOperationsFeature | kBackhaulFeature;
 

@@ -14,7 +14,8 @@ class Recoding final : public RepairScheme {
     // After a fade, mixtures would cost a dense encoding here, several batches on each later link, and a dense
     // decoding. A mixture of a single symbol is that symbol.
     const bool is_large = deficit.missing_rank == deficit.symbol_count || deficit.missing_rank > kBasisSize;
-    if ((is_large || deficit.missing_rank == 1) && static_cast<std::size_t>(std::popcount(deficit.unconfirmed_mask)) == deficit.missing_rank) {
+    if ((is_large || deficit.missing_rank == 1) &&
+        static_cast<std::size_t>(std::popcount(deficit.unconfirmed_mask)) == deficit.missing_rank) {
       round.unmixed_mask = deficit.unconfirmed_mask;
     } else {
       round.mixture_count = deficit.missing_rank;
