@@ -33,6 +33,7 @@ struct Options {
   std::size_t core_count = 4;
   std::size_t shard_count = 1;
   std::size_t rate_mbps = 25'000;  ///< Of all shards together.
+  bool has_ciphertext = false;
 };
 
 /// The relay's symbols that the sink has confirmed, and the packets that it has sent for them.
@@ -42,8 +43,8 @@ std::atomic<std::uint64_t> sent_packet_count;
 /// Forwards in the order of arrival to its last port. Each original symbol starts with its stream ID.
 class ChainNode final : public Node {
  public:
-  ChainNode(Position position, const NodeSettings& settings, const NodeEnvironment& environment)
-      : Node(settings, environment, TimePoint::clock::now()), position_(position) {}
+  ChainNode(Position position, bool has_ciphertext, const NodeSettings& settings, const NodeEnvironment& environment)
+      : Node(settings, environment, TimePoint::clock::now()), position_(position), has_ciphertext_(has_ciphertext) {}
 
   /// The sink's network sends delayed feedback only after a poll, and the others poll to fill their links.
   OptionalTime get_wake_time() const override { return TimePoint(); }
@@ -83,8 +84,10 @@ class ChainNode final : public Node {
   }
 
   SymbolBatch make_batch(TimePoint now) {
-    SymbolBatch batch{
-        {.block = {++stream_id_, 0, kMaxGenerationSymbols}, .row_mask = UINT64_MAX, .deadline = now + 10s}};
+    SymbolBatch batch{{.block = {++stream_id_, 0, kMaxGenerationSymbols},
+                       .row_mask = UINT64_MAX,
+                       .deadline = now + 10s,
+                       .is_ciphertext = has_ciphertext_}};
     batch.symbols.reserve(kMaxGenerationSymbols);
     while (batch.symbols.size() < kMaxGenerationSymbols)
       std::memcpy(batch.symbols.emplace_back(kSymbolBytes).data(), &stream_id_, sizeof(stream_id_));
@@ -92,6 +95,7 @@ class ChainNode final : public Node {
   }
 
   Position position_;
+  bool has_ciphertext_;
   std::deque<RelayedBatch> queue_;
   std::uint64_t stream_id_ = 0;
   std::uint64_t forwarded_count_ = 0;
@@ -131,7 +135,7 @@ Result<> run_node(Position position, std::size_t shard_index, const Options& opt
   TaskQueue tasks;
   WorkerPool workers(1, tasks);
   const WallClock wall_clock = read_wall_clock();
-  ChainNode node(position, settings,
+  ChainNode node(position, options.has_ciphertext, settings,
                  {*credentials, workers, get_posix_file_system(), "/dev/null/state", position, wall_clock});
   Network& used_network = position == kRelay ? static_cast<Network&>(*network) : impaired_network;
   EventLoop(node, used_network, tasks, settings.poll_interval, wall_clock)
@@ -180,6 +184,8 @@ bool print_figures(const Options& options) {
 
 std::optional<Options> parse_options(std::span<char*> arguments) {
   Options options;
+  options.has_ciphertext = !arguments.empty() && arguments.back() == std::string_view("--ciphertext");
+  if (options.has_ciphertext) arguments = arguments.first(arguments.size() - 1);
   const std::array fields{&options.core_count, &options.shard_count, &options.rate_mbps};
   if (arguments.size() > fields.size()) return std::nullopt;
   for (std::size_t index = 0; const std::string_view argument : arguments) {
@@ -198,7 +204,9 @@ int main(int argc, char** argv) {
   using namespace crossflow;
   const std::optional<Options> options = parse_options({argv + 1, argv + argc});
   if (!options) {
-    fmt::print(stderr, "usage: relay_rate [CORES [SHARDS [RATE_MBPS]]], with 1 <= SHARDS <= CORES < usable cores\n");
+    fmt::print(stderr,
+               "usage: relay_rate [CORES [SHARDS [RATE_MBPS]]] [--ciphertext], "
+               "with 1 <= SHARDS <= CORES < usable cores\n");
     return 2;
   }
   const Position position = fork_nodes();

@@ -41,7 +41,7 @@ class UpdatingCipher final : public PacketCipher {
   ~UpdatingCipher() override { OPENSSL_cleanse(secret_.data(), secret_.size()); }
 
   void seal(std::uint64_t packet_number, ByteView associated, ByteView plaintext, std::uint8_t* output) override {
-    const std::uint64_t key_index = packet_number >> packets_per_key_log2_;
+    const std::uint64_t key_index = (packet_number & ~kSecondNonceBit) >> packets_per_key_log2_;
     if (key_index != key_index_) {
       CROSSFLOW_CHECK(key_index == key_index_ + 1);
       current_ = derive_cipher(key_index);
@@ -52,7 +52,7 @@ class UpdatingCipher final : public PacketCipher {
   }
 
   bool open(std::uint64_t packet_number, ByteView associated, ByteView sealed, std::uint8_t* output) override {
-    const std::uint64_t key_index = packet_number >> packets_per_key_log2_;
+    const std::uint64_t key_index = (packet_number & ~kSecondNonceBit) >> packets_per_key_log2_;
     if (key_index == key_index_) return current_->open(packet_number, associated, sealed, output);
     if (key_index + 1 == key_index_) return previous_ && previous_->open(packet_number, associated, sealed, output);
     if (key_index != key_index_ + 1) return false;

@@ -11,6 +11,9 @@
 namespace crossflow {
 
 inline constexpr std::size_t kPacketTagBytes = 16;
+/// Set in a packet number, it selects a second nonce under the same key. That separates two packet formats whose
+/// associated data does not tell them apart.
+inline constexpr std::uint64_t kSecondNonceBit = std::uint64_t{1} << 63;
 
 struct PacketKey {
   std::array<std::uint8_t, 32> key{};

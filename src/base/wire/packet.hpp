@@ -17,7 +17,8 @@ enum class PacketType : std::uint8_t {
   Data,
   Control,
   KeyOffer,
-  Beacon
+  Beacon,
+  CiphertextData  ///< All framing precedes the symbol, which is authenticated but not encrypted again.
 };
 
 /// Returns the first byte of a datagram.
@@ -28,10 +29,15 @@ constexpr std::uint8_t encode_packet_type(PacketType type) {
 /// Returns nullopt if `datagram` is empty, or has another version or an unknown type.
 constexpr std::optional<PacketType> parse_packet_type(ByteView datagram) {
   if (datagram.empty() || datagram[0] < encode_packet_type(PacketType::Discovery) ||
-      datagram[0] > encode_packet_type(PacketType::Beacon)) {
+      datagram[0] > encode_packet_type(PacketType::CiphertextData)) {
     return std::nullopt;
   }
   return static_cast<PacketType>(datagram[0] & 0xf);
+}
+
+constexpr bool is_data_packet(ByteView datagram) {
+  const std::optional<PacketType> type = parse_packet_type(datagram);
+  return type == PacketType::Data || type == PacketType::CiphertextData;
 }
 
 inline constexpr std::array<std::uint8_t, 5> kDiscoveryPrefix{encode_packet_type(PacketType::Discovery), 'X', 'F', 'L',

@@ -58,6 +58,8 @@ class Symbol {
   }
   [[nodiscard]] std::size_t size() const { return block_.get_deleter().size; }
   [[nodiscard]] MutableByteView get_bytes() const { return {data(), size()}; }
+  /// Returns the headroom and the symbol. Symbols that a thread allocates in a row mostly have adjacent blocks.
+  [[nodiscard]] MutableByteView get_block() const { return {data() - kHeadroomBytes, kHeadroomBytes + size()}; }
   [[gnu::always_inline]] void prefetch_block() const {
     if (block_) prefetch_bytes(block_.get(), kHeadroomBytes + size());
   }

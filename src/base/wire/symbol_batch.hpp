@@ -37,6 +37,8 @@ struct BatchHeader {
       deadline;  ///< In the holder's clock. On the wire it is time remaining: signed 16-bit milliseconds, saturating.
   std::uint8_t hop_count = 0;
   bool is_express = false;
+  /// The source has encrypted the symbols for the ground, so a link only authenticates them. Any other link clears it.
+  bool is_ciphertext = false;
   std::uint8_t path_label =
       0;  ///< Keeps the batch on one of several disjoint paths. 0 leaves the choice to each relay.
   /// The zeros that end the generation's last original, which links do not send. 0 in a batch of mixtures.

@@ -29,7 +29,7 @@ TimePoint get_arrival_time(const ReceivedBatch& batch, const WallClock& wall_clo
 }
 
 bool is_data_packet_of_key(ByteView datagram, const NumberedKey* key) {
-  return key != nullptr && datagram.size() >= kFramingBytes && parse_packet_type(datagram) == PacketType::Data &&
+  return key != nullptr && datagram.size() >= kFramingBytes && is_data_packet(datagram) &&
          key->covers_number(read_packet_number(datagram, key->first_number));
 }
 
@@ -71,7 +71,11 @@ bool ReceivePipeline::run_job(Lock& lock, std::size_t thread_index) {
   const TimePoint call_time = TimePoint::clock::now();
   const TimePoint empty_time = listener_->empty_time;
   is_reading_ = true;
-  pool_.run_unlocked(lock, [&] { batches = listener_->socket.receive_batches(slots); });
+  pool_.run_unlocked(lock, [&, symbol_bytes = listener_->ciphertext_symbol_bytes] {
+    for (std::size_t index = 0; index < slots.size(); ++index)
+      thread.symbol_slots[index].prepare_batch(symbol_bytes, slots[index]);
+    batches = listener_->socket.receive_batches(slots);
+  });
   is_reading_ = false;
   const bool is_full = batches.size() == slots.size();
   if (!is_full) listener_->empty_time = call_time;
@@ -82,15 +86,22 @@ bool ReceivePipeline::run_job(Lock& lock, std::size_t thread_index) {
   listener_->slot_count = choose_slot_count(batches);
   Job& job = *jobs_.emplace_back(take_or_create(free_jobs_));
   pool_.run_unlocked(lock, [&] {
-    for (const ReceivedBatch& batch : batches) decrypt_batch(batch, empty_time, thread.decryptor, job);
+    for (std::size_t index = 0; index < batches.size(); ++index) {
+      thread.symbol_slots[index].finish_batch(batches[index]);
+      decrypt_batch(batches[index], thread.symbol_slots[index], empty_time, thread.decryptor, job);
+    }
   });
+  if (!job.packets.empty()) {
+    const DataPacket& last = job.packets.back();
+    listener_->ciphertext_symbol_bytes = last.header.batch.is_ciphertext ? last.symbol.size() : 0;
+  }
   job.is_finished = true;
   return true;
 }
 
 /// Copies each datagram that it cannot decrypt, so that the link decides about it as it would without this pipeline.
-void ReceivePipeline::decrypt_batch(const ReceivedBatch& batch, TimePoint empty_time, DataPacketDecryptor& decryptor,
-                                    Job& job) const {
+void ReceivePipeline::decrypt_batch(const ReceivedBatch& batch, SymbolSlot& symbols, TimePoint empty_time,
+                                    DataPacketDecryptor& decryptor, Job& job) const {
   if (batch.total_bytes == 0) return;
   const auto port = listener_->accepts_any_sender ? listener_->ports.begin() : listener_->ports.find(batch.sender);
   if (port == listener_->ports.end()) {
@@ -102,12 +113,14 @@ void ReceivePipeline::decrypt_batch(const ReceivedBatch& batch, TimePoint empty_
                               get_arrival_time(batch, wall_clock_, empty_time)};
   const auto& [key, format] = keys_[port->second];
   std::unique_ptr<PacketCipher> cipher;
-  for (std::size_t offset = 0; offset < batch.total_bytes; offset += batch.datagram_bytes) {
-    const ByteView datagram = batch.get_datagram(offset);
+  for (std::size_t offset = 0, index = 0; offset < batch.total_bytes; offset += batch.datagram_bytes, ++index) {
+    Symbol* holder = symbols.find_holder(index);
+    ByteView datagram = batch.get_datagram(offset);
+    if (holder != nullptr) datagram = holder->get_block().first(datagram.size());
     const bool has_key = is_data_packet_of_key(datagram, key.get());
     if (has_key && !cipher) cipher = make_packet_cipher(key->key);
     std::optional<DataPacket> packet =
-        has_key ? decryptor.decrypt_packet(*cipher, key->first_number, datagram, format, empty_run.arrival)
+        has_key ? decryptor.decrypt_packet(*cipher, key->first_number, datagram, format, empty_run.arrival, holder)
                 : std::nullopt;
     if (!packet || offset == 0 || job.runs.back().packet_count == 0) job.runs.push_back(empty_run);
     job.runs.back().byte_count += datagram.size();

@@ -5,7 +5,7 @@
 #include <map>
 
 #include "daemon/runtime/cooperative_pool.hpp"
-#include "daemon/udp/udp_socket.hpp"
+#include "daemon/udp/symbol_slot.hpp"
 #include "mesh/link/packet_offload.hpp"
 
 namespace crossflow {
@@ -15,6 +15,7 @@ struct Listener {
   UdpSocket socket;
   std::map<SocketAddress, PortIndex> ports;  ///< By the peer's address.
   bool accepts_any_sender = false;
+  std::size_t ciphertext_symbol_bytes = 0;                   ///< 0 unless the last decrypted packet had ciphertext.
   std::size_t slot_count = std::tuple_size_v<ReceiveSlots>;  ///< For the next receive call.
   std::size_t drained_bytes = 0;                             ///< By the current or last drain.
   TimePoint empty_time = TimePoint::clock::now();            ///< When a receive call last emptied the socket.
@@ -59,10 +60,12 @@ class ReceivePipeline {
   };
   struct alignas(64) ThreadState {
     ReceiveSlots slots;
+    std::array<SymbolSlot, std::tuple_size_v<ReceiveSlots>> symbol_slots;
     DataPacketDecryptor decryptor;
   };
 
-  void decrypt_batch(const ReceivedBatch& batch, TimePoint empty_time, DataPacketDecryptor& decryptor, Job& job) const;
+  void decrypt_batch(const ReceivedBatch& batch, SymbolSlot& symbols, TimePoint empty_time,
+                     DataPacketDecryptor& decryptor, Job& job) const;
   static void deliver_runs(Job& job, const RunHandler& handler);
 
   CooperativePool& pool_;

@@ -12,6 +12,24 @@ constexpr std::size_t kBatchesPerJob = 2;
 /// With more, the node's thread runs jobs instead of adding them. That bounds the delay that the links do not model.
 constexpr std::size_t kMaxQueuedJobs = 64;
 
+class RouteWriter final : public DatagramWriter {
+ public:
+  RouteWriter(SendBuffer& buffer, const SendRoute& route)
+      : buffer_(buffer), route_(route), may_segment_(route.socket->has_segmentation()) {}
+
+  MutableByteView append_datagram(std::size_t size) override {
+    return buffer_.append_datagram(route_.peer, size, route_.source, may_segment_);
+  }
+  void append_block(ByteView datagram) override {
+    buffer_.append_view(route_.peer, datagram, route_.source, may_segment_);
+  }
+
+ private:
+  SendBuffer& buffer_;
+  const SendRoute& route_;
+  bool may_segment_;
+};
+
 }  // namespace
 
 MutableByteView SendPipeline::append_datagram(const SendRoute& route, std::size_t size) {
@@ -96,14 +114,12 @@ void SendPipeline::write_datagrams(Job& job, SendBuffer& send_buffer, MixtureBuf
   std::span<const DeferredPacket> packets = job.packets;
   ByteView bytes = job.bytes;
   for (const Run& run : job.runs) {
-    const auto append_to_buffer = [&](std::size_t size) {
-      return send_buffer.append_datagram(run.route.peer, size, run.route.source, run.route.socket->has_segmentation());
-    };
+    RouteWriter writer(send_buffer, run.route);
     if (run.key) {
-      seal_deferred_packets(*run.key, packets.first(run.size), mixture_buffers, append_to_buffer);
+      seal_deferred_packets(*run.key, packets.first(run.size), mixture_buffers, writer);
       packets = packets.subspan(run.size);
     } else {
-      std::ranges::copy(bytes.first(run.size), append_to_buffer(run.size).begin());
+      std::ranges::copy(bytes.first(run.size), writer.append_datagram(run.size).begin());
       bytes = bytes.subspan(run.size);
     }
   }

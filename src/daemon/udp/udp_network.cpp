@@ -135,7 +135,7 @@ class SocketNetwork final : public UdpNetwork, private DatagramSink, private Pac
     counters_.received_bytes += run.byte_count;
     const TimePoint now = TimePoint::clock::now();
     if (packets.empty()) {
-      port.receives_data |= parse_packet_type(datagram) == PacketType::Data;
+      port.receives_data |= is_data_packet(datagram);
       handler(run.port, datagram, run.arrival, now);
     } else {
       decryption_target_->handle_decrypted_packets(

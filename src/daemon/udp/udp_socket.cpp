@@ -118,13 +118,24 @@ bool SendBuffer::can_extend_batch(const SocketAddress& destination, std::size_t 
 
 MutableByteView SendBuffer::append_datagram(const SocketAddress& destination, std::size_t size,
                                             const LocalAddress& source, bool may_segment) {
-  CROSSFLOW_CHECK(size > 0 && size <= kMaxBatchBytes && used_bytes_ + size <= kCapacityBytes);
-  if (!may_segment || !can_extend_batch(destination, size, source))
-    batches_.push_back({.destination = destination, .source = source, .offset = used_bytes_, .datagram_bytes = size});
-  batches_.back().total_bytes += size;
-  ++batches_.back().datagram_count;
+  CROSSFLOW_CHECK(used_bytes_ + size <= kCapacityBytes);
+  const MutableByteView datagram(bytes_.get() + used_bytes_, size);
   used_bytes_ += size;
-  return {bytes_.get() + used_bytes_ - size, size};
+  append_view(destination, datagram, source, may_segment);
+  return datagram;
+}
+
+void SendBuffer::append_view(const SocketAddress& destination, ByteView datagram, const LocalAddress& source,
+                             bool may_segment) {
+  const std::size_t size = datagram.size();
+  CROSSFLOW_CHECK(size > 0 && size <= kMaxBatchBytes);
+  if (!may_segment || !can_extend_batch(destination, size, source))
+    batches_.push_back({destination, source, pieces_.size(), 0, 0, size, 0});
+  Batch& batch = batches_.back();
+  append_piece(pieces_, batch.first_piece_index, datagram);
+  batch.piece_count = pieces_.size() - batch.first_piece_index;
+  batch.total_bytes += size;
+  ++batch.datagram_count;
 }
 
 bool SendBuffer::can_start_batch() const {
@@ -147,6 +158,7 @@ MutableByteView UdpSocket::append_packed_bytes(const SocketAddress& destination,
     if (batch.datagram_count == 1 && batch.total_bytes + size <= max_bytes && batch.destination == destination) {
       batch.datagram_bytes = batch.total_bytes += size;
       send_buffer_.used_bytes_ += size;
+      send_buffer_.pieces_.back().iov_len += size;
       return {send_buffer_.bytes_.get() + send_buffer_.used_bytes_ - size, size};
     }
   }
@@ -158,27 +170,26 @@ SendResult UdpSocket::send_datagrams(SendBuffer& buffer) {
   SendResult result{.batch_count = buffer.batches_.size()};
   for (std::size_t index = 0; index < result.batch_count; index += kMaxPendingBatches) {
     result.failed_datagram_count += send_batches(
-        {&buffer.batches_[index], std::min(kMaxPendingBatches, result.batch_count - index)}, buffer.bytes_.get());
+        {&buffer.batches_[index], std::min(kMaxPendingBatches, result.batch_count - index)}, buffer.pieces_.data());
   }
   buffer.batches_.clear();
+  buffer.pieces_.clear();
   buffer.used_bytes_ = 0;
   return result;
 }
 
-std::size_t UdpSocket::send_batches(std::span<SendBuffer::Batch> batches, std::uint8_t* bytes) {
+std::size_t UdpSocket::send_batches(std::span<SendBuffer::Batch> batches, iovec* pieces) {
   std::array<mmsghdr, kMaxPendingBatches> messages;
-  std::array<iovec, kMaxPendingBatches> vectors;
   std::array<ControlBuffer<CMSG_SPACE(sizeof(std::uint16_t)) + CMSG_SPACE(sizeof(in6_pktinfo))>, kMaxPendingBatches>
       controls;
   const std::size_t count = batches.size();
   for (std::size_t index = 0; index < count; ++index) {
     SendBuffer::Batch& batch = batches[index];
-    vectors[index] = {bytes + batch.offset, batch.total_bytes};
     msghdr& header = messages[index].msg_hdr;
     header = {.msg_name = &batch.destination.storage,
               .msg_namelen = batch.destination.size(),
-              .msg_iov = &vectors[index],
-              .msg_iovlen = 1};
+              .msg_iov = pieces + batch.first_piece_index,
+              .msg_iovlen = batch.piece_count};
     controls[index] = {};
     header.msg_control = &controls[index];
     if (batch.datagram_count > 1)
@@ -191,20 +202,23 @@ std::size_t UdpSocket::send_batches(std::span<SendBuffer::Batch> batches, std::u
     if (sent_count > 0) {
       index += static_cast<std::size_t>(sent_count);
     } else {
-      failed_count += handle_send_error(batches[index++], bytes, errno);
+      failed_count += handle_send_error(batches[index++], pieces, errno);
     }
   }
   return failed_count;
 }
 
-std::size_t UdpSocket::handle_send_error(const SendBuffer::Batch& batch, std::uint8_t* bytes, int error_number) {
+std::size_t UdpSocket::handle_send_error(const SendBuffer::Batch& batch, const iovec* pieces, int error_number) {
   std::size_t failed_count = batch.datagram_count;
   // Segmentation fails on a device without checksum offload (EIO), and if a datagram exceeds the path MTU.
   if (batch.datagram_count > 1 && (error_number == EIO || error_number == EINVAL || error_number == EMSGSIZE)) {
-    for (std::size_t offset = 0; offset < batch.total_bytes; offset += batch.datagram_bytes) {
-      const std::size_t size = std::min(batch.datagram_bytes, batch.total_bytes - offset);
-      SendBuffer::Batch datagram{batch.destination, batch.source, batch.offset + offset, size, size, 1};
-      failed_count -= 1 - send_batches({&datagram, 1}, bytes);
+    for (const iovec& piece : std::span(pieces + batch.first_piece_index, batch.piece_count)) {
+      for (std::size_t offset = 0; offset < piece.iov_len; offset += batch.datagram_bytes) {
+        const std::size_t size = std::min(batch.datagram_bytes, piece.iov_len - offset);
+        iovec bytes{static_cast<std::uint8_t*>(piece.iov_base) + offset, size};
+        SendBuffer::Batch datagram{batch.destination, batch.source, 0, 1, size, size, 1};
+        failed_count -= 1 - send_batches({&datagram, 1}, &bytes);
+      }
     }
     if (failed_count == 0) *has_segmentation_ = false;
   }
@@ -227,8 +241,8 @@ std::span<ReceivedBatch> UdpSocket::receive_batches(std::span<ReceivedBatch> slo
     vectors[index] = {slot.buffer.get(), ReceivedBatch::kBufferBytes};
     messages[index].msg_hdr = {.msg_name = &slot.sender.storage,
                                .msg_namelen = sizeof(slot.sender.storage),
-                               .msg_iov = &vectors[index],
-                               .msg_iovlen = 1,
+                               .msg_iov = slot.pieces.empty() ? &vectors[index] : slot.pieces.data(),
+                               .msg_iovlen = std::max<std::size_t>(slot.pieces.size(), 1),
                                .msg_control = &controls[index],
                                .msg_controllen = sizeof(controls[index])};
   }

@@ -30,6 +30,16 @@ inline constexpr std::size_t kMaxBatchBytes = 65'507;  ///< The largest UDP payl
 /// The bytes of an in6_addr, or of an in_addr followed by zeros. All zeros let the kernel choose by its routes.
 using LocalAddress = std::array<std::uint8_t, 16>;
 
+/// Appends `bytes` to `pieces`, or extends the last piece if that is adjacent and not before `first_index`.
+inline void append_piece(std::vector<iovec>& pieces, std::size_t first_index, ByteView bytes) {
+  if (pieces.size() > first_index &&
+      static_cast<const std::uint8_t*>(pieces.back().iov_base) + pieces.back().iov_len == bytes.data()) {
+    pieces.back().iov_len += bytes.size();
+  } else {
+    pieces.push_back({const_cast<std::uint8_t*>(bytes.data()), bytes.size()});
+  }
+}
+
 /// Consecutive datagrams from one sender. All but the last have `datagram_bytes` bytes.
 struct ReceivedBatch {
   static constexpr std::size_t kBufferBytes = 64 << 10;
@@ -38,6 +48,8 @@ struct ReceivedBatch {
   std::unique_ptr<std::uint8_t[]> buffer;
   std::size_t total_bytes = 0;
   std::size_t datagram_bytes = 0;
+  /// If not empty, these receive the batch instead of `buffer`. They have at least kBufferBytes.
+  std::vector<iovec> pieces;
   SocketAddress sender;
   LocalAddress local_address{};       ///< The one that the sender used. Set only for a socket on a wildcard address.
   std::optional<WallTime> timestamp;  ///< Set after UdpSocket::enable_timestamps().
@@ -58,6 +70,8 @@ class SendBuffer {
   /// Returns the buffer of a new datagram, which must fit. Without `may_segment`, it is a batch of its own.
   MutableByteView append_datagram(const SocketAddress& destination, std::size_t size, const LocalAddress& source,
                                   bool may_segment);
+  /// The same without a copy. `datagram` must not change until it is sent.
+  void append_view(const SocketAddress& destination, ByteView datagram, const LocalAddress& source, bool may_segment);
 
  private:
   friend class UdpSocket;
@@ -65,7 +79,8 @@ class SendBuffer {
   struct Batch {
     SocketAddress destination;
     LocalAddress source;
-    std::size_t offset;
+    std::size_t first_piece_index;
+    std::size_t piece_count;
     std::size_t total_bytes;
     std::size_t datagram_bytes;
     std::size_t datagram_count;
@@ -78,6 +93,7 @@ class SendBuffer {
   std::unique_ptr<std::uint8_t[]> bytes_ = std::make_unique_for_overwrite<std::uint8_t[]>(kCapacityBytes);
   std::size_t used_bytes_ = 0;
   std::vector<Batch> batches_;
+  std::vector<iovec> pieces_;
 };
 
 struct SendResult {
@@ -118,8 +134,8 @@ class UdpSocket {
  private:
   UdpSocket(FileDescriptor descriptor, bool supports_segmentation, NetworkCounters& counters);
   /// These two return the number of failed datagrams.
-  std::size_t send_batches(std::span<SendBuffer::Batch> batches, std::uint8_t* bytes);
-  std::size_t handle_send_error(const SendBuffer::Batch& batch, std::uint8_t* bytes, int error_number);
+  std::size_t send_batches(std::span<SendBuffer::Batch> batches, iovec* pieces);
+  std::size_t handle_send_error(const SendBuffer::Batch& batch, const iovec* pieces, int error_number);
 
   FileDescriptor descriptor_;
   std::unique_ptr<std::atomic<bool>> has_segmentation_;  // A pointer, so that the socket is movable.

@@ -121,8 +121,9 @@ bool HandoffReceiver::can_join_batch(const DataHeader& header, std::uint64_t row
   const BatchHeader& held = batch_.header;
   const BatchHeader& arrived = header.batch;
   if (held.block != arrived.block || held.destination != arrived.destination || held.hop_count != arrived.hop_count ||
-      held.is_express != arrived.is_express || held.path_label != arrived.path_label ||
-      held.padding_bytes != arrived.padding_bytes || batch_.has_mixtures() != header.has_mixture()) {
+      held.is_express != arrived.is_express || held.is_ciphertext != arrived.is_ciphertext ||
+      held.path_label != arrived.path_label || held.padding_bytes != arrived.padding_bytes ||
+      batch_.has_mixtures() != header.has_mixture()) {
     return false;
   }
   // A batch holds its rows in ascending order, so a reordered packet starts a new one.

@@ -63,6 +63,7 @@ void HandoffSender::add_batch(SymbolBatch batch, const ProactiveRepair& proactiv
   CROSSFLOW_CHECK(symbol_count >= 1 && symbol_count <= get_credit_symbols());
   if (batch.symbols.empty()) batch.symbols.resize(symbol_count);
   CROSSFLOW_CHECK(batch.symbols.size() == symbol_count && batch.symbols.front().size() == stored_bytes_);
+  batch.header.is_ciphertext &= stored_bytes_ > 0;
   added_symbols_ += symbol_count;
   unconfirmed_symbols_ += symbol_count;
   ++counters_.sent_handoffs;
@@ -72,6 +73,7 @@ void HandoffSender::add_batch(SymbolBatch batch, const ProactiveRepair& proactiv
   handoff.row_mask = batch.header.row_mask;
   handoff.symbol_count = static_cast<std::uint8_t>(symbol_count);
   handoff.batch = std::move(batch);
+  if (handoff.batch.header.is_express) express_end_id_ = next_id_ + 1;
   start_round(next_id_++, handoff, symbol_count, proactive);
 }
 
@@ -109,12 +111,16 @@ void HandoffSender::handle_feedback(const Feedback& feedback, std::uint64_t data
     const auto listed = id < feedback.first_handoff_id ? HandoffReport{.is_complete = true} : reader.read_report();
     if (!listed && feedback.is_truncated) break;
     if (handoff->is_confirmed) continue;
+    const bool is_round_over =
+        handoff->queued_packets == 0 && handoff->last_packet_number <= feedback.highest_packet_number;
+    // Bulk handoffs start in the order of their IDs, so the later ones, which are most, are still in flight too.
+    if (!listed && !is_round_over && !handoff->is_repairing && id >= express_end_id_) break;
 
     const HandoffReport report = listed.value_or(HandoffReport{});
     if (report.missing_mask != 0) handoff->unconfirmed_mask &= report.missing_mask;
     if (report.is_complete || report.rank >= handoff->symbol_count || handoff->unconfirmed_mask == 0) {
       confirm_handoff(*handoff);
-    } else if (handoff->queued_packets == 0 && handoff->last_packet_number <= feedback.highest_packet_number) {
+    } else if (is_round_over) {
       // No round could complete the handoff if a mask has confirmed a row that the peer lacks.
       has_diverged_ |= std::popcount(handoff->unconfirmed_mask) + report.rank < handoff->symbol_count;
       wait_for_deferred_packets(*handoff);
@@ -250,15 +256,21 @@ void HandoffSender::send_symbol(Handoff& handoff, std::span<const Symbol> inputs
   if (burst.offload != nullptr) {
     DeferredPacket packet{.inputs = inputs,
                           .datagram_bytes = static_cast<std::uint16_t>(kFramingBytes + sent_bytes),
-                          .is_mixed = header.is_mixed};
+                          .is_mixed = header.is_mixed,
+                          .is_ciphertext = header.batch.is_ciphertext};
     encode_data_header(header, burst.now, packet.header.data());
     handoff.ticket = sealer_.defer_packet(packet, *burst.offload);
   } else {
     static_assert(kDataHeaderBytes <= Symbol::kHeadroomBytes);
     std::uint8_t* plaintext = inputs.front().data() - kDataHeaderBytes;
     encode_data_header(header, burst.now, plaintext);
-    sealer_.send_packet(PacketType::Data, {plaintext, kDataHeaderBytes + std::min(stored_bytes_, sent_bytes)},
-                        kFramingBytes + sent_bytes, burst.sink);
+    if (header.batch.is_ciphertext) {
+      sealer_.send_ciphertext_packet({plaintext, kDataHeaderBytes}, inputs.front().get_bytes().first(sent_bytes),
+                                     burst.sink);
+    } else {
+      sealer_.send_packet(PacketType::Data, {plaintext, kDataHeaderBytes + std::min(stored_bytes_, sent_bytes)},
+                          kFramingBytes + sent_bytes, burst.sink);
+    }
   }
   burst.byte_count += kFramingBytes + sent_bytes;
   handoff.last_packet_number = sealer_.get_last_number();

@@ -90,6 +90,7 @@ class HandoffSender {
 
   std::uint64_t first_id_ = 0;  // Of handoffs_.front().
   std::uint64_t next_id_ = 0;
+  std::uint64_t express_end_id_ = 0;  // No handoff from this ID on is express.
   std::size_t queued_packets_ = 0;
   std::size_t unconfirmed_symbols_ = 0;
   std::size_t added_symbols_ = 0;

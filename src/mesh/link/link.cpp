@@ -171,7 +171,7 @@ void Link::handle_datagram(ByteView datagram, TimePoint arrival, TimePoint now) 
   ++counters.received_packets;
   counters.received_bytes += datagram.size();
   const std::optional<PacketType> type = parse_packet_type(datagram);
-  if (type == PacketType::Data && session != nullptr && session->handle_data_packet(datagram, arrival, now)) return;
+  if (is_data_packet(datagram) && session != nullptr && session->handle_data_packet(datagram, arrival, now)) return;
   if (type == PacketType::Control && session != nullptr && session->handle_control_packet(datagram, arrival, now)) {
     state_->offer_probe_time.reset();
     if (session->is_responsive()) state_->connector.cancel_attempts();

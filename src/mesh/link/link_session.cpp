@@ -497,6 +497,7 @@ void LinkSession::send_batch(SymbolBatch batch, TimePoint now) {
   const Duration generation_time =
       pacer_.get_link_time(kMaxGenerationSymbols * settings_.symbol_format.get_datagram_bytes());
   proactive.is_file_tail = batch.header.deadline < now + round_time_ && 10 * generation_time < round_time_;
+  batch.header.is_ciphertext &= (status_.features & kCiphertextFeature) != 0;
   handoff_sender_->add_batch(std::move(batch), proactive);
   update_schedule(now);
 }

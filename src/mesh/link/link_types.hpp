@@ -19,7 +19,9 @@ using FeatureSet = std::uint64_t;
 inline constexpr FeatureSet kOperationsFeature = 1;    ///< Telemetry, commands and uploads.
 inline constexpr FeatureSet kBackhaulFeature = 16;     ///< The messages of backhaul.proto that 0.3.0 lacks.
 inline constexpr FeatureSet kEarlyReleaseFeature = 4;  ///< Mixtures of only the unconfirmed rows of a handoff.
-inline constexpr FeatureSet kSupportedFeatures = kEarlyReleaseFeature | kOperationsFeature | kBackhaulFeature;
+inline constexpr FeatureSet kCiphertextFeature = 8;    ///< PacketType::CiphertextData.
+inline constexpr FeatureSet kSupportedFeatures =
+    kCiphertextFeature | kEarlyReleaseFeature | kOperationsFeature | kBackhaulFeature;
 
 class BackhaulGroup;
 class RepairScheme;

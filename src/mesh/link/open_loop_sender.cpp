@@ -96,6 +96,7 @@ void OpenLoopSender::start_period(OneWayKey key, TimePoint now) {
 }
 
 void OpenLoopSender::send_batch(SymbolBatch batch, TimePoint now) {
+  batch.header.is_ciphertext = false;  // The station cannot state its features.
   waiting_symbols_ += batch.get_symbol_count();
   batch.symbols.resize(batch.get_symbol_count());
   const auto earlier = std::find_if(waiting_batches_.rbegin(), waiting_batches_.rend(),

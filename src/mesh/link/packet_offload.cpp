@@ -23,13 +23,24 @@ std::span<const Symbol> mix_first_packets(std::span<const DeferredPacket> packet
   return buffers.compute_mixtures({rows.data(), row_count}, inputs);
 }
 
+void write_prefix(PacketType type, std::uint64_t number, std::uint8_t* datagram) {
+  datagram[0] = encode_packet_type(type);
+  store_little_endian<std::uint32_t>(datagram + 1, static_cast<std::uint32_t>(number));
+}
+
 }  // namespace
 
 void seal_packet(PacketCipher& cipher, PacketType type, std::uint64_t number, ByteView plaintext,
                  MutableByteView datagram) {
-  datagram[0] = encode_packet_type(type);
-  store_little_endian<std::uint32_t>(&datagram[1], static_cast<std::uint32_t>(number));
+  write_prefix(type, number, datagram.data());
   cipher.seal(number, datagram.first(kSealedPrefixBytes), plaintext, &datagram[kSealedPrefixBytes]);
+}
+
+// The symbol is the associated data. The nonce authenticates the prefix, which saves a partial block of GHASH.
+void write_ciphertext_framing(PacketCipher& cipher, std::uint64_t number, ByteView header, ByteView symbol,
+                              std::uint8_t* framing) {
+  write_prefix(PacketType::CiphertextData, number, framing);
+  cipher.seal(number | kSecondNonceBit, symbol, header, framing + kSealedPrefixBytes);
 }
 
 std::span<const Symbol> MixtureBuffers::compute_mixtures(std::span<const CoefficientRow> rows,
@@ -47,7 +58,7 @@ std::span<const Symbol> MixtureBuffers::compute_mixtures(std::span<const Coeffic
 }
 
 void seal_deferred_packets(const NumberedKey& key, std::span<const DeferredPacket> packets, MixtureBuffers& buffers,
-                           const std::function<MutableByteView(std::size_t)>& append_datagram) {
+                           DatagramWriter& writer) {
   const std::unique_ptr<PacketCipher> cipher = make_packet_cipher(key.key);
   std::span<const Symbol> symbols;  // Of the next packets.
   for (std::size_t index = 0; index < packets.size(); ++index, symbols = symbols.subspan(1)) {
@@ -57,10 +68,21 @@ void seal_deferred_packets(const NumberedKey& key, std::span<const DeferredPacke
     const DeferredPacket& packet = packets[index];
     CROSSFLOW_CHECK(key.covers_number(packet.number));
     if (symbols.empty()) symbols = packet.is_mixed ? mix_first_packets(packets.subspan(index), buffers) : packet.inputs;
+    if (packet.is_ciphertext) {
+      static_assert(kFramingBytes == Symbol::kHeadroomBytes);
+      const MutableByteView datagram = symbols.front().get_block().first(packet.datagram_bytes);
+      write_ciphertext_framing(*cipher, packet.number, packet.header, datagram.subspan(kFramingBytes), datagram.data());
+      if (packet.is_mixed) {  // The next mixtures reuse its buffer.
+        std::ranges::copy(datagram, writer.append_datagram(datagram.size()).begin());
+      } else {
+        writer.append_block(datagram);
+      }
+      continue;
+    }
     std::uint8_t* plaintext = symbols.front().data() - kDataHeaderBytes;
     std::ranges::copy(packet.header, plaintext);
     seal_packet(*cipher, PacketType::Data, packet.number, {plaintext, packet.datagram_bytes - kSealingOverheadBytes},
-                append_datagram(packet.datagram_bytes));
+                writer.append_datagram(packet.datagram_bytes));
   }
 }
 
@@ -70,16 +92,29 @@ std::uint64_t read_packet_number(ByteView datagram, std::uint64_t highest_number
 
 std::optional<DataPacket> DataPacketDecryptor::decrypt_packet(PacketCipher& cipher, std::uint64_t highest_number,
                                                               ByteView datagram, const SymbolFormat& format,
-                                                              TimePoint arrival) {
+                                                              TimePoint arrival, Symbol* holder) {
   if (datagram.size() < kFramingBytes || datagram.size() > kFramingBytes + format.get_stored_bytes())
     return std::nullopt;
-  Symbol symbol = take_buffer(format.get_stored_bytes());
-  std::uint8_t* plaintext = symbol.data() - kDataHeaderBytes;
   const std::uint64_t number = read_packet_number(datagram, highest_number);
-  if (!cipher.open(number, datagram.first(kSealedPrefixBytes), datagram.subspan(kSealedPrefixBytes), plaintext))
+  const bool is_ciphertext = parse_packet_type(datagram) == PacketType::CiphertextData;
+  const bool takes_holder = is_ciphertext && holder != nullptr;
+  Symbol copy = takes_holder ? Symbol() : take_buffer(format.get_stored_bytes());
+  Symbol& symbol = takes_holder ? *holder : copy;
+  std::array<std::uint8_t, kDataHeaderBytes> header_buffer;
+  std::uint8_t* plaintext = is_ciphertext ? header_buffer.data() : symbol.data() - kDataHeaderBytes;
+  if (is_ciphertext) {
+    const ByteView ciphertext = datagram.subspan(kFramingBytes);
+    if (!cipher.open(number | kSecondNonceBit, ciphertext, datagram.first(kFramingBytes).subspan(kSealedPrefixBytes),
+                     plaintext))
+      return std::nullopt;
+    if (!takes_holder) std::ranges::copy(ciphertext, symbol.data());
+  } else if (!cipher.open(number, datagram.first(kSealedPrefixBytes), datagram.subspan(kSealedPrefixBytes),
+                          plaintext)) {
     return std::nullopt;
-  const std::optional<DataHeader> header = parse_data_header(plaintext, arrival);
+  }
+  std::optional<DataHeader> header = parse_data_header(plaintext, arrival);
   if (!header || !restore_padding(*header, format, datagram.size(), symbol)) return std::nullopt;
+  header->batch.is_ciphertext = is_ciphertext;
   return DataPacket{number, *header, std::move(symbol)};
 }
 

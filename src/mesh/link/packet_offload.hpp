@@ -3,7 +3,6 @@
 #pragma once
 
 #include <array>
-#include <functional>
 #include <memory>
 #include <optional>
 
@@ -20,6 +19,7 @@ struct DeferredPacket {
   std::span<const Symbol> inputs;  ///< The packet's symbol, or all symbols of the handoff if `is_mixed`.
   std::uint16_t datagram_bytes = 0;
   bool is_mixed = false;
+  bool is_ciphertext = false;
   std::array<std::uint8_t, kDataHeaderBytes> header{};
 };
 
@@ -43,6 +43,10 @@ class PacketOffload {
 void seal_packet(PacketCipher& cipher, PacketType type, std::uint64_t number, ByteView plaintext,
                  MutableByteView datagram);
 
+/// Writes the kFramingBytes of a PacketType::CiphertextData, which `symbol` must follow in the datagram.
+void write_ciphertext_framing(PacketCipher& cipher, std::uint64_t number, ByteView header, ByteView symbol,
+                              std::uint8_t* framing);
+
 /// Computes mixtures in groups, so that the inputs are read once for several of them. The buffers are allocated on
 /// first use and reused, because a new Symbol is not in the cache.
 class MixtureBuffers {
@@ -54,9 +58,16 @@ class MixtureBuffers {
   std::array<Symbol, kBasisSize> buffers_;
 };
 
-/// Writes each packet to the buffer that `append_datagram(size)` returns.
+class DatagramWriter {
+ public:
+  virtual ~DatagramWriter() = default;
+  virtual MutableByteView append_datagram(std::size_t size) = 0;
+  /// Appends the block of a deferred packet's input without copying it.
+  virtual void append_block(ByteView datagram) = 0;
+};
+
 void seal_deferred_packets(const NumberedKey& key, std::span<const DeferredPacket> packets, MixtureBuffers& buffers,
-                           const std::function<MutableByteView(std::size_t)>& append_datagram);
+                           DatagramWriter& writer);
 
 /// Returns the packet number with the lower bits `truncated_number` that is nearest to `highest_number`.
 constexpr std::uint64_t expand_packet_number(std::uint32_t truncated_number, std::uint64_t highest_number) {
@@ -91,8 +102,9 @@ struct DecryptedPackets {
 class DataPacketDecryptor {
  public:
   /// Returns nullopt if the packet is malformed or not authentic. Its number is the one nearest to `highest_number`.
+  /// If `datagram` starts the block of `holder`, a packet of ciphertext takes that symbol instead of a copy.
   std::optional<DataPacket> decrypt_packet(PacketCipher& cipher, std::uint64_t highest_number, ByteView datagram,
-                                           const SymbolFormat& format, TimePoint arrival);
+                                           const SymbolFormat& format, TimePoint arrival, Symbol* holder = nullptr);
 
  private:
   Symbol take_buffer(std::size_t symbol_bytes);

@@ -25,7 +25,13 @@ class PacketSealer {
     seal_packet(*cipher_, type, assign_number(datagram_bytes), plaintext, sink.append_datagram(port_, datagram_bytes));
   }
 
-  /// Returns null unless defer_packet() may take the next `packet_count` packets. Only send_packet() updates the key.
+  void send_ciphertext_packet(ByteView header, ByteView symbol, DatagramSink& sink) {
+    const MutableByteView datagram = sink.append_datagram(port_, kFramingBytes + symbol.size());
+    write_ciphertext_framing(*cipher_, assign_number(datagram.size()), header, symbol, datagram.data());
+    std::ranges::copy(symbol, datagram.begin() + kFramingBytes);
+  }
+
+  /// Returns null unless defer_packet() may take the next `packet_count` packets. It never updates the key.
   [[nodiscard]] PacketOffload* find_offload(std::size_t packet_count, DatagramSink& sink) const {
     const SharedKey& key = cipher_->get_current_key();
     return key && key->covers_number(last_number_ + packet_count) ? sink.find_offload(port_) : nullptr;

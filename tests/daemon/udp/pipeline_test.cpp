@@ -38,11 +38,11 @@ class PacketSource {
   bool is_express = false;
   ProactiveRepair proactive{.loss_event_rate = 0.1, .min_margin = 1};  ///< These mixtures do not depend on the load.
 
-  /// Sends originals, a padded original, more mixtures than one group has, and a control packet.
+  /// Sends originals, a padded original, more mixtures than one group has, and three short control packets.
   void send_burst(std::size_t handoff_count, DatagramSink& sink) {
     for (std::size_t index = 0; index < handoff_count; ++index) sender_.add_batch(make_batch(), proactive);
     sender_.send_packets(sender_.get_queued_packets(), TimePoint(), sink);
-    sealer_.send_packet(PacketType::Control, Bytes(100), 0, sink);
+    for (int index = 0; index < 3; ++index) sealer_.send_packet(PacketType::Control, Bytes(1000), 0, sink);
   }
 
   void overwrite_sent_symbols() {
@@ -62,6 +62,7 @@ class PacketSource {
   SymbolBatch make_batch() {
     SymbolBatch batch{{.block = {random_(), 0, 64}, .row_mask = make_low_mask(64), .padding_bytes = 500}};
     batch.header.is_express = is_express;
+    batch.header.is_ciphertext = batch_count_++ / 20 % 3 != 0;  // The receiver changes between its two modes.
     for (std::size_t row = 0; row < 64; ++row) {
       const Symbol& symbol = batch.symbols.emplace_back(SymbolFormat().get_symbol_bytes());
       std::ranges::fill(symbol.get_bytes(), static_cast<std::uint8_t>(random_()));
@@ -70,6 +71,7 @@ class PacketSource {
   }
 
   Random random_{1};
+  std::size_t batch_count_ = 0;
   LinkCounters counters_;
   PacketSealer sealer_{1, make_cipher(), counters_};
   HandoffSender sender_{{}, sealer_, counters_};

@@ -60,6 +60,7 @@ FuzzTargets make_fuzz_targets() {
   FuzzTargets targets;
   add_message_targets(targets);
   add_crypto_targets(targets);
+  add_data_packet_target(targets);
   add_file_targets(targets);
   add_api_targets(targets);
   add_store_targets(targets);

@@ -31,6 +31,7 @@ void mutate_tree(FileSystem& file_system, const std::string& path, MessageMutato
 
 void add_message_targets(FuzzTargets& targets);
 void add_crypto_targets(FuzzTargets& targets);
+void add_data_packet_target(FuzzTargets& targets);
 void add_file_targets(FuzzTargets& targets);
 void add_api_targets(FuzzTargets& targets);
 void add_store_targets(FuzzTargets& targets);

@@ -125,6 +125,7 @@ class LinkEndpoint final : public LinkObserver {
   std::size_t backlog_symbols = 0;
   std::uint64_t batch_row_mask = make_low_mask(64);
   bool is_express = false;
+  bool is_ciphertext = false;
   bool releases_symbols = true;
   bool is_paused = false;
   /// If set, received batches are queued there instead of being verified.
@@ -157,6 +158,7 @@ class LinkEndpoint final : public LinkObserver {
   SymbolBatch make_batch(std::uint64_t row_mask, TimePoint now) {
     SymbolBatch batch{
         {.block = {++stream_count_, 0, 64}, .row_mask = row_mask, .deadline = now, .is_express = is_express}};
+    batch.header.is_ciphertext = is_ciphertext;
     for (; settings_.symbol_format.has_payload && row_mask != 0; row_mask &= row_mask - 1) {
       batch.symbols.push_back(make_symbol(stream_count_, std::countr_zero(row_mask)));
     }
