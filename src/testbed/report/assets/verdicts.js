@@ -109,7 +109,9 @@ function drawRunFigures(run) {
     {
       label: 'Files released',
       value: formatCount(fleet.released_count),
-      detail: `of ${formatCount(fleet.file_count)} submitted`,
+      detail:
+        `of ${formatCount(fleet.file_count)} submitted` +
+        (isAbsent(summary.last_receipt_s) ? '' : `; last receipt at ${formatTime(summary.last_receipt_s)}`),
     },
     ...FILE_CLASSES.slice(0, 2).map(describeLatency),
   ]);
