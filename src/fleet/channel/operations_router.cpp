@@ -36,14 +36,18 @@ void OperationsRouter::handle_session_change(PortIndex port, std::optional<Role>
   station_ground_ids_.erase(port);
   announcement_ports_.erase(port);
   std::erase(next_hops_, port);
-  if (ground_peer_ids_.erase(port) > 0) announcement_ports_.insert(next_hops_.begin(), next_hops_.end());
+  if (ground_peer_ids_.erase(port) > 0 && identity_.role == Role::Station)
+    announcement_ports_.insert(next_hops_.begin(), next_hops_.end());
   if (peer_role == (identity_.role == Role::Ground ? Role::Station : Role::Ground)) next_hops_.push_back(port);
 }
 
 void OperationsRouter::set_ground_peer_id(PortIndex port, NodeId id) {
-  if (identity_.role != Role::Station) return;
+  if (identity_.role == Role::Satellite) return;
   ground_peer_ids_[port] = id;
-  if (ground_peer_ids_.size() > 1) announcement_ports_.insert(next_hops_.begin(), next_hops_.end());
+  // For a ground node, another one is like a station that serves only that node.
+  if (identity_.role == Role::Ground) station_ground_ids_[port] = {id};
+  if (identity_.role == Role::Station && ground_peer_ids_.size() > 1)
+    announcement_ports_.insert(next_hops_.begin(), next_hops_.end());
 }
 
 void OperationsRouter::set_port_to_ground(std::optional<PortIndex> port) {
@@ -236,7 +240,8 @@ std::size_t OperationsRouter::send_envelope(const Envelope& envelope, std::span<
   for (const PortIndex port : ports) {
     const std::optional<OperationsLink> link = transport_.get_operations_link(port);
     if (!link || port == envelope.arrival_port) continue;
-    if (ground_peer_ids_.contains(port) && envelope.message.topic != OperationsTopic::GroundPeers &&
+    if (identity_.role == Role::Station && ground_peer_ids_.contains(port) &&
+        envelope.message.topic != OperationsTopic::GroundPeers &&
         envelope.served_ground_ids.contains(ground_peer_ids_.at(port)))
       continue;
     encoded.set_age_ms((now - creation_time + link->round_trip / 2) / 1ms);
@@ -267,6 +272,10 @@ std::set<NodeId> OperationsRouter::get_served_ids(PortIndex arrival_port) const 
   std::set<NodeId> served_ids = receiver_ids;
   for (const auto& [port, ids] : station_ground_ids_) {
     if (std::ranges::any_of(ids, is_preferred_relay)) served_ids.insert(ids.begin(), ids.end());
+  }
+  // A ground node that is linked with this one is linked with its other peers too.
+  if (std::ranges::any_of(ground_peer_ids_, [&](const auto& entry) { return is_preferred_relay(entry.second); })) {
+    for (const auto& [port, id] : ground_peer_ids_) served_ids.insert(id);
   }
   return served_ids;
 }

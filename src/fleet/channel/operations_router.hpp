@@ -154,7 +154,7 @@ class OperationsRouter {
   std::deque<std::uint32_t> recent_floods_;
   bool is_route_due_ = true;
   Duration receive_delay_{};
-  std::map<PortIndex, NodeId> ground_peer_ids_;               // Of a station.
+  std::map<PortIndex, NodeId> ground_peer_ids_;
   std::set<PortIndex> announcement_ports_;                    // Their ground nodes lack the current ground_peer_ids_.
   std::map<PortIndex, std::set<NodeId>> station_ground_ids_;  // Of a ground node, for the stations that have others.
 

@@ -68,6 +68,8 @@ class ControlInputs {
   virtual bool send_message(PortIndex port, Bytes message, TimePoint now) = 0;
   /// Returns the rate at which the ground takes a station's data, or 0 while no ground node answers.
   virtual Rate get_ground_capacity() { return {}; }
+  /// True if none of the ground nodes that a station reaches has a usable store.
+  [[nodiscard]] virtual bool has_no_store() const { return false; }
   /// Returns a station's port to the ground node that all stations select if they can reach it.
   [[nodiscard]] virtual std::optional<PortIndex> select_ground_port() const { return std::nullopt; }
 

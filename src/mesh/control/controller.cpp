@@ -1,5 +1,7 @@
 #include "mesh/control/controller.hpp"
 
+#include <climits>
+
 #include "base/core/random.hpp"
 #include "mesh/allocation/name_hash.hpp"
 #include "mesh/control/allocation_agent.hpp"
@@ -34,6 +36,9 @@ struct Controller::State {
   bool is_working_station = false;
   OptionalTime requested_time = wake_time;
 
+  [[nodiscard]] bool reaches_store() const {
+    return uplink_routes.get_distance().value_or(UINT_MAX) <= kStorelessDistance;
+  }
   void request_poll(TimePoint time) {
     wake_time = std::min(wake_time, time);
     requested_time = get_earliest(requested_time, time);
@@ -90,7 +95,8 @@ void Controller::handle_message(PortIndex port, ByteView message, TimePoint now)
 void Controller::poll(TimePoint now) {
   State& state = *state_;
   if (now < state.wake_time && !(state.agent && state.agent->has_solution())) return;
-  state.neighbors.poll(state.inputs, now);
+  const bool had_store_route = state.reaches_store();
+  state.neighbors.poll(state.inputs, had_store_route, now);
   if (state.settings.role == Role::Station) {
     state.is_working_station = state.inputs.get_ground_capacity().is_positive();
   } else {
@@ -109,6 +115,9 @@ void Controller::poll(TimePoint now) {
   const bool has_sent_all = state.channels.send_messages(state.inputs, state.counters, now);
   state.wake_time = now + kIdlePollInterval;
   state.requested_time.reset();
+  if (state.reaches_store() != had_store_route &&
+      std::ranges::any_of(state.neighbors.get_neighbors(), &ControlNeighbor::has_no_store))
+    state.request_poll(now);
   if (!has_sent_all) state.request_poll(now + kSendRetryInterval);
   for (const OptionalTime wake_time :
        {state.neighbors.get_wake_time(), state.ground_routes.get_wake_time(), state.uplink_routes.get_wake_time(),

@@ -43,7 +43,9 @@ void DistanceVector::poll(ControlChannels& channels, TimePoint now) {
 
 std::optional<unsigned> DistanceVector::get_neighbor_distance(PortIndex port) const {
   const ControlNeighbor& neighbor = neighbors_.get_neighbors()[port];
-  if (!neighbor.is_active || (neighbor.is_one_way && target_ == RouteTarget::Uplink)) return std::nullopt;
+  if (target_ == RouteTarget::Uplink && neighbor.is_one_way) return std::nullopt;
+  if (target_ == RouteTarget::Uplink && neighbor.has_no_store) return kStorelessDistance;
+  if (!neighbor.is_active) return std::nullopt;
   return neighbor.is_station ? 0 : ports_[port].received.distance;
 }
 

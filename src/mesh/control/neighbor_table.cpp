@@ -37,10 +37,11 @@ void NeighborTable::handle_message(PortIndex port, const control::Message& messa
   if (message.has_member()) session.member = message.member();
   if (message.has_capacity()) session.peer_capacity = decode_magnitude(message.capacity());
   if (message.has_backhaul_ratio()) session.backhaul_ratio = decode_magnitude(message.backhaul_ratio());
+  if (message.has_has_no_store()) session.has_no_store = message.has_no_store();
   if (message.has_backhaul_claim()) session.backhaul_user.claim = decode_claim(message.backhaul_claim());
 }
 
-void NeighborTable::poll(ControlInputs& inputs, TimePoint now) {
+void NeighborTable::poll(ControlInputs& inputs, bool reaches_store, TimePoint now) {
   wake_time_.reset();
   max_round_trip_ = {};
   for (PortIndex port = 0; port < sessions_.size(); ++port) {
@@ -53,7 +54,9 @@ void NeighborTable::poll(ControlInputs& inputs, TimePoint now) {
     update_capacity(session, *link, now);
     if (settings_.role == Role::Satellite) advertise_link(port);
     const bool is_station = link->peer_role == Role::Station;
-    const double ratio = is_station ? session.backhaul_ratio.value_or(link->is_one_way ? 1 : 0) : 1;
+    double ratio = is_station ? session.backhaul_ratio.value_or(link->is_one_way ? 1 : 0) : 1;
+    const bool has_no_store = is_station && session.has_no_store && session.capacity * ratio > 0;
+    if (has_no_store && reaches_store) ratio = 0;
     neighbors_[port] = {
         .member = is_station ? std::nullopt : session.member,
         .has_session = true,
@@ -61,6 +64,7 @@ void NeighborTable::poll(ControlInputs& inputs, TimePoint now) {
         .is_one_way = link->is_one_way,
         .has_backhaul_ratio = session.backhaul_ratio.has_value(),
         .is_active = session.capacity * ratio > 0 && (is_station || (session.member && session.peer_capacity > 0)),
+        .has_no_store = has_no_store,
         .has_fades = now < session.recovery_time + kFadeHistoryDuration,
         .capacity = session.capacity * ratio,
         .peer_capacity = session.peer_capacity,
@@ -68,7 +72,8 @@ void NeighborTable::poll(ControlInputs& inputs, TimePoint now) {
         .planned_end = link->planned_end};
     max_round_trip_ = std::max(max_round_trip_, link->round_trip + 2 * settings_.poll_interval);
   }
-  if (settings_.role == Role::Station) advertise_backhaul(inputs.get_ground_capacity().to_bytes_per_second(), now);
+  if (settings_.role == Role::Station)
+    advertise_backhaul(inputs.get_ground_capacity().to_bytes_per_second(), inputs.has_no_store(), now);
 }
 
 void NeighborTable::update_capacity(Session& session, const NeighborLink& link, TimePoint now) {
@@ -97,7 +102,7 @@ void NeighborTable::advertise_link(PortIndex port) {
     channels_.get_message(port).set_capacity(encode_magnitude(session.capacity));
 }
 
-void NeighborTable::advertise_backhaul(BytesPerSecond ground_capacity, TimePoint now) {
+void NeighborTable::advertise_backhaul(BytesPerSecond ground_capacity, bool has_no_store, TimePoint now) {
   std::vector<BackhaulUser*> users;
   max_reaction_time_ = {};
   for (Session& session : sessions_) {
@@ -112,6 +117,8 @@ void NeighborTable::advertise_backhaul(BytesPerSecond ground_capacity, TimePoint
     const double ratio = sessions_[port].backhaul_user.ratio;
     std::optional<double>& sent_ratio = sessions_[port].sent_backhaul_ratio;
     if (!neighbors_[port].has_session || channels_.is_congested(port)) continue;
+    if (std::exchange(sessions_[port].has_no_store, has_no_store) != has_no_store)
+      channels_.get_message(port).set_has_no_store(has_no_store);
     if (sent_ratio && !differs_relatively(*sent_ratio, ratio, kCapacityTolerance)) continue;
     sent_ratio = ratio;
     channels_.get_message(port).set_backhaul_ratio(encode_magnitude(ratio));

@@ -9,6 +9,10 @@
 
 namespace crossflow {
 
+/// The distance of a station without a store in the uplink routes. It exceeds that of every other station, so queries
+/// go there only as a last resort.
+inline constexpr unsigned kStorelessDistance = 64;
+
 struct ControlNeighbor {
   std::optional<MemberId> member;  ///< Set once a satellite has introduced itself.
   bool has_session = false;        ///< With a satellite or a station. Ground nodes take no part in control.
@@ -17,6 +21,7 @@ struct ControlNeighbor {
   bool is_one_way = false;
   bool has_backhaul_ratio = false;  ///< The peer is a station that exchanges messages.
   bool is_active = false;           ///< Both ends use the link, apart from short fades.
+  bool has_no_store = false;        ///< A station whose link works. It is active only while no other is reachable.
   bool has_fades = false;           ///< The link has recently recovered from an outage.
   BytesPerSecond capacity = 0;      ///< Outward, and positive while active. A station's backhaul limits its downlinks.
   BytesPerSecond peer_capacity = 0;
@@ -36,8 +41,8 @@ class NeighborTable {
   }
   void reset_session(PortIndex port);
   void handle_message(PortIndex port, const control::Message& message);
-  /// Reads the links and advertises their changes.
-  void poll(ControlInputs& inputs, TimePoint now);
+  /// Reads the links and advertises their changes. `reaches_store` is true if a station with a store is reachable.
+  void poll(ControlInputs& inputs, bool reaches_store, TimePoint now);
   [[nodiscard]] OptionalTime get_wake_time() const { return wake_time_; }
 
   /// Indexed by port.
@@ -59,11 +64,12 @@ class NeighborTable {
     std::optional<BytesPerSecond> sent_capacity;
     BackhaulUser backhaul_user;  ///< On a station.
     std::optional<double> sent_backhaul_ratio;
+    bool has_no_store = false;  ///< As received by a satellite, or as sent by a station.
   };
 
   void update_capacity(Session& session, const NeighborLink& link, TimePoint now);
   void advertise_link(PortIndex port);
-  void advertise_backhaul(BytesPerSecond ground_capacity, TimePoint now);
+  void advertise_backhaul(BytesPerSecond ground_capacity, bool has_no_store, TimePoint now);
 
   const ControlSettings& settings_;
   MemberId member_;

@@ -10,6 +10,17 @@ std::pair<bool, std::uint64_t> score_ground_node(NodeId node, GroundAddress addr
   return {address.is_node_id && address.value == node, derive_seed(node, address.value)};
 }
 
+void BypassTimer::start_bypass(TimePoint now) {
+  if (now < end_time_) return;
+  if (now > end_time_ + kMaxDuration) backoff_.reset_delay();
+  end_time_ = now + backoff_.take_delay();
+}
+
+PathState BypassTimer::get_path_state(bool is_blocked, TimePoint now) const {
+  if (is_blocked) return PathState::Blocked;
+  return now < end_time_ ? PathState::Slow : PathState::Working;
+}
+
 std::optional<PortIndex> GroundSelector::select_port(GroundAddress address) const {
   std::optional<PortIndex> best_port;
   std::tuple<bool, int, bool, std::pair<bool, std::uint64_t>> best_score;

@@ -5,6 +5,7 @@
 #include <optional>
 #include <utility>
 
+#include "base/core/backoff.hpp"
 #include "base/wire/ground_message.hpp"
 
 namespace crossflow {
@@ -14,6 +15,20 @@ std::pair<bool, std::uint64_t> score_ground_node(NodeId node, GroundAddress addr
 
 /// A slow path ranks below the others of its fault level. A blocked one carries no data, and ranks below all.
 enum class PathState : std::uint8_t { Working, Slow, Blocked };
+
+/// Treats a slow ground node as failed for a time that grows while this recurs. Only data shows that it has recovered.
+class BypassTimer {
+ public:
+  /// Has no effect during a bypass.
+  void start_bypass(TimePoint now);
+  [[nodiscard]] PathState get_path_state(bool is_blocked, TimePoint now) const;
+
+ private:
+  static constexpr Duration kMaxDuration = 5min;
+
+  Backoff backoff_{10s, kMaxDuration, /*factor=*/4};
+  TimePoint end_time_ = TimePoint::min();
+};
 
 /// Rendezvous hashing: stations that reach the same ground nodes agree without communicating, and the loss of a ground
 /// node moves only that node's keys.

@@ -7,6 +7,8 @@ namespace {
 
 /// Exceeds the lateness that a packet can state.
 constexpr Duration kExpressAdvance = 1min;
+/// Long enough to keep the weight of a slow path low, so that detours carry only the streams that have started.
+constexpr Duration kDetourDelay = 500ms;
 
 /// Returns how many symbols the link of `port` accepts now.
 std::size_t poll_allowed_symbols(const Egress& egress, PortIndex port, TimePoint now, OptionalTime& retry_time) {
@@ -47,39 +49,66 @@ void StationForwarder::enqueue_batch(RelayedBatch entry) {
 }
 
 void StationForwarder::reassign_batches() {
+  detour_ports_.clear();
   for (RelayQueue& queue : std::exchange(queues_, std::vector<RelayQueue>(queues_.size()))) {
     while (!queue.empty()) enqueue_batch(queue.pop());
   }
+}
+
+void StationForwarder::set_detour_ports(PortIndex port, std::vector<PortIndex> detour_ports) {
+  detour_ports_.erase(port);
+  if (!detour_ports.empty()) detour_ports_.emplace(port, std::move(detour_ports));
+}
+
+std::optional<StationForwarder::Selection> StationForwarder::select_queue(TimePoint now) {
+  std::optional<Selection> best;
+  for (PortIndex port = 0; port + 1 < queues_.size(); ++port) {
+    if (queues_[port].empty()) continue;
+    if (best && queues_[port].front().batch.header.deadline >= queues_[best->queue_port].front().batch.header.deadline)
+      continue;
+    if (const std::size_t symbol_count = poll_allowed_symbols(egress_, port, now, retry_time_); symbol_count > 0)
+      best = {port, port, symbol_count};
+  }
+  return best;
+}
+
+std::optional<StationForwarder::Selection> StationForwarder::select_detour(TimePoint now) {
+  for (const auto& [port, detour_ports] : detour_ports_) {
+    if (queues_[port].empty()) continue;
+    const RelayedBatch& first = queues_[port].front();
+    if (!first.batch.header.is_express && now < first.arrival_time + kDetourDelay) {
+      retry_time_ = get_earliest(retry_time_, first.arrival_time + kDetourDelay);
+      continue;
+    }
+    for (const PortIndex detour_port : detour_ports) {
+      if (const std::size_t count = poll_allowed_symbols(egress_, detour_port, now, retry_time_); count > 0)
+        return Selection{port, detour_port, count};
+    }
+  }
+  return std::nullopt;
 }
 
 void StationForwarder::poll(Rate backhaul_rate, TimePoint now) {
   retry_time_.reset();
   const Duration burst_time = 2 * poll_interval_;
   while (true) {
-    std::optional<PortIndex> best_port;
-    std::size_t allowed_symbols = 0;
-    for (PortIndex port = 0; port + 1 < queues_.size(); ++port) {
-      if (queues_[port].empty()) continue;
-      if (best_port && queues_[port].front().batch.header.deadline >= queues_[*best_port].front().batch.header.deadline)
-        continue;
-      if (const std::size_t symbol_count = poll_allowed_symbols(egress_, port, now, retry_time_); symbol_count > 0) {
-        best_port = port;
-        allowed_symbols = symbol_count;
-      }
-    }
-    if (!best_port) return;
+    std::optional<Selection> selection = select_queue(now);
+    if (!selection) selection = select_detour(now);
+    if (!selection) return;
+    const auto [queue_port, link_port, allowed_symbols] = *selection;
     if (paced_time_ > now + burst_time) {
       retry_time_ = get_earliest(retry_time_, paced_time_ - burst_time);
       return;
     }
     // Packets must leave in pairs, from which the link estimates its capacity.
     const std::size_t burst_symbols = std::max<std::size_t>(4, backhaul_rate * burst_time / symbol_bytes_);
-    SymbolBatch batch = take_batch(queues_[*best_port], std::min(allowed_symbols, burst_symbols), egress_, now);
+    SymbolBatch batch = take_batch(queues_[queue_port], std::min(allowed_symbols, burst_symbols), egress_, now);
     const ByteCount byte_count = batch.get_byte_count(symbol_bytes_);
     sent_bytes_ += byte_count;
-    sent_symbols_[*best_port] += batch.get_symbol_count();
+    sent_symbols_[queue_port] += batch.get_symbol_count();
+    if (link_port != queue_port) sent_symbols_[link_port] += batch.get_symbol_count();
     paced_time_ = std::max(paced_time_, now) + std::min<Duration>(byte_count / backhaul_rate, 1s);
-    egress_.send_batch(*best_port, std::move(batch), now);
+    egress_.send_batch(link_port, std::move(batch), now);
   }
 }
 

@@ -19,6 +19,8 @@ class StationForwarder {
   void add_port();
   /// Calls no link, so a link's callback may call it.
   void enqueue_batch(RelayedBatch entry);
+  /// The batches that have waited long for `port` may take the links of `detour_ports`, whose nodes pass them on.
+  void set_detour_ports(PortIndex port, std::vector<PortIndex> detour_ports);
   /// Call after the selector's set of ground nodes has changed. Calls no link.
   void reassign_batches();
   /// The ground nodes share one backhaul, so their links together are paced at `backhaul_rate`.
@@ -28,9 +30,19 @@ class StationForwarder {
   [[nodiscard]] std::size_t get_queued_symbols(PortIndex port) const { return queues_[port].get_symbol_count(); }
   [[nodiscard]] ByteCount get_queued_bytes(PortIndex port) const { return get_queued_symbols(port) * symbol_bytes_; }
   [[nodiscard]] ByteCount get_sent_bytes() const { return sent_bytes_; }
+  /// Includes those that took a detour.
   [[nodiscard]] std::uint64_t get_sent_symbols(PortIndex port) const { return sent_symbols_[port]; }
 
  private:
+  struct Selection {
+    PortIndex queue_port = 0;
+    PortIndex link_port = 0;
+    std::size_t allowed_symbols = 0;
+  };
+
+  std::optional<Selection> select_queue(TimePoint now);
+  std::optional<Selection> select_detour(TimePoint now);
+
   std::size_t symbol_bytes_;
   Duration poll_interval_;
   Egress& egress_;
@@ -38,6 +50,7 @@ class StationForwarder {
   /// One per port, and a last one for the batches that wait for any ground node to answer.
   std::vector<RelayQueue> queues_;
   std::vector<std::uint64_t> sent_symbols_;  ///< By port.
+  std::map<PortIndex, std::vector<PortIndex>> detour_ports_;
   OptionalTime retry_time_;
   TimePoint paced_time_;
   ByteCount sent_bytes_ = 0;

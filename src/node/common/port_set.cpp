@@ -28,9 +28,7 @@ CreditPool make_credit_pool(Role role, std::size_t port_count, std::size_t buffe
                               : CreditPool(port_count, buffer_symbols);
 }
 
-bool accepts_data(Role receiver, Role sender) {
-  return sender == (receiver == Role::Ground ? Role::Station : Role::Satellite);
-}
+bool accepts_data(Role receiver, Role sender) { return (receiver == Role::Ground) != (sender == Role::Satellite); }
 
 /// Omits the contacts that are too slow for a session in both directions. They would keep a corrected plan from
 /// arriving.

@@ -61,7 +61,7 @@ GroundNode::GroundNode(const NodeSettings& settings, const NodeEnvironment& envi
 OptionalTime GroundNode::get_wake_time() const {
   return get_earliest(
       get_earliest(Node::get_wake_time(), get_earliest(supervisor_.get_wake_time(), relay_.get_wake_time())),
-      receiver_.get_wake_time());
+      get_earliest(receiver_.get_wake_time(), peers_.get_wake_time()));
 }
 
 void GroundNode::add_port(const PortSettings& port, TimePoint now) {
@@ -82,7 +82,7 @@ NodeStatistics GroundNode::get_statistics() const {
   supervisor_.add_faults(statistics.faults);
   receiver_.add_faults(statistics.faults);
   statistics.received_symbol_hops = received_symbol_hops_;
-  statistics.redirected_symbols = relay_.get_relayed_symbols();
+  statistics.redirected_symbols = relay_.get_relayed_symbols() + peers_.get_forwarded_symbols();
   return statistics;
 }
 
@@ -90,6 +90,7 @@ void GroundNode::poll_role(TimePoint now) {
   supervisor_.poll(now, wall_clock_.to_wall_time(now));
   admit_early_inputs(now);
   for (RelayedBatch& entry : relay_.poll(now)) decode_batch(std::move(entry), now);
+  for (RelayedBatch& entry : peers_.poll(now)) on_batch(std::move(entry), now);
   receiver_.set_isolated(is_isolated(get_ports()));
   receiver_.poll(now);
   while (std::optional<GroundReply> reply = receiver_.poll_reply()) {
@@ -120,11 +121,26 @@ void GroundNode::admit_early_inputs(TimePoint now) {
 void GroundNode::announce_store_state(TimePoint now) {
   const StoreState state = receiver_.get_store_monitor().get_node_state(now);
   for (PortIndex port = 0; port < announced_states_.size(); ++port) {
-    if (announced_states_[port] != state &&
+    if (announced_states_[port] != state && !has_ground_peer(port) &&
         get_ports().get_link(port).send_message(MessageChannel::Control, {static_cast<std::uint8_t>(state)}, now)) {
       announced_states_[port] = state;
     }
   }
+
+  constexpr Duration kReportInterval = 50ms;
+  // Outlasts the opening of the stores at a start.
+  constexpr Duration kMinStoreLossDuration = 3s;
+  if (now < next_report_time_) return;
+  next_report_time_ = now + kReportInterval;
+  const bool has_store = receiver_.get_store_monitor().has_usable_store();
+  store_loss_time_ = has_store ? std::nullopt : get_earliest(store_loss_time_, now);
+  GroundState report{state, now < store_loss_time_.value_or(now) + kMinStoreLossDuration};
+  // The peers must take over from a node whose stations would withdraw.
+  if (!report.has_usable_store) report.store_state = StoreState::Closed;
+  for (PortIndex port = 0; port < get_ports().size(); ++port) {
+    for (const TerminalId terminal : relay_.get_detected_terminals(port)) report.detected_terminals.insert(terminal);
+  }
+  peers_.report_state(std::move(report), now);
 }
 
 // Needs no timer, because the stations' keepalives poll the node.
@@ -143,13 +159,14 @@ void GroundNode::announce_write_load(TimePoint now) {
   const Bytes encoded = encode_protobuf(message);
   for (PortIndex port = 0; port < get_ports().size(); ++port) {
     const LinkStatus& status = get_ports().get_status(port);
-    if (status.is_usable && (status.features & kBackhaulFeature) != 0)
+    if (status.is_usable && !has_ground_peer(port) && (status.features & kBackhaulFeature) != 0)
       get_ports().get_link(port).send_message(MessageChannel::Backhaul, encoded, now);
   }
 }
 
 void GroundNode::on_session_change(PortIndex port, const NodeIdentity* peer, TimePoint now) {
   relay_.remove_station(port);
+  peers_.remove_port(port);
   Node::on_session_change(port, peer, now);
   announced_states_[port] = StoreState::Working;
   // End-to-end repair replaces these batches.
@@ -167,30 +184,45 @@ void GroundNode::handle_routed_message(RoutedMessage message, TimePoint now) {
     return;
   }
   std::vector<Bytes> payloads;
-  std::map<NodeId, GroundRequest> relayed_requests;
+  std::map<PortIndex, GroundRequest> forwarded_requests;
   for (GroundQuery& query : message.queries) {
-    if (const auto owner = relay_.find_missed_owner(message.route.arrival_ports.back(), query.destination)) {
-      relayed_requests[*owner].push_back(std::move(query));
+    if (const std::optional<PortIndex> port = find_next_port(ports.back(), query.destination)) {
+      forwarded_requests[*port].push_back(std::move(query));
     } else {
       payloads.push_back(std::move(query.payload));
     }
   }
-  for (auto& [owner, queries] : relayed_requests)
-    send_routed_message(relay_.find_station(owner), {message.route, std::move(queries)}, now);
+  for (auto& [port, queries] : forwarded_requests) send_routed_message(port, {message.route, std::move(queries)}, now);
   receiver_.handle_queries(message.route, std::move(payloads), now);
+}
+
+bool GroundNode::handle_backhaul_message(PortIndex port, ByteView message, TimePoint /*now*/) {
+  const Result<backhaul::Message> parsed = parse_protobuf<backhaul::Message>(message);
+  if (parsed && parsed->has_station_report()) {
+    relay_.handle_report(port, parsed->station_report());
+  } else if (parsed && parsed->has_ground_report() && has_ground_peer(port)) {
+    peers_.handle_report(port, parsed->ground_report());
+  } else {
+    return false;
+  }
+  return true;
 }
 
 void GroundNode::route_tunnel_request(RoutedMessage request, TimePoint now) {
   const TerminalId terminal = make_terminal_id(request.route.source, *request.tunnel_port);
+  bool is_sent = false;
   for (PortIndex port = 0; port < get_ports().size(); ++port) {
-    if (relay_.hears_terminal(port, terminal)) send_routed_message(port, request, now);
+    if (!relay_.get_detected_terminals(port).contains(terminal)) continue;
+    send_routed_message(port, request, now);
+    is_sent = true;
   }
+  if (is_sent || has_ground_peer(request.route.arrival_ports.back())) return;
+  if (const std::optional<PortIndex> port = peers_.find_terminal(terminal)) send_routed_message(port, request, now);
 }
 
 void GroundNode::on_message(PortIndex port, MessageChannel channel, ByteView message, TimePoint now) {
   if (channel != MessageChannel::Control) return Node::on_message(port, channel, message, now);
-  const std::optional<NodeId> owner = relay_.find_missed_owner(port, /*address=*/{});
-  const std::optional<PortIndex> owner_port = owner ? relay_.find_station(*owner) : std::nullopt;
+  const std::optional<PortIndex> owner_port = find_next_port(port, /*address=*/{});
   for (auto& [next_port, part] : relay_ground_usage(port, owner_port, get_ports().size(), message))
     get_ports().get_link(next_port).send_message(channel, std::move(part), now);
   if (owner_port) return;
@@ -199,12 +231,32 @@ void GroundNode::on_message(PortIndex port, MessageChannel channel, ByteView mes
 }
 
 void GroundNode::on_batch(RelayedBatch entry, TimePoint now) {
-  if (entry.credit_source && early_inputs_.contains(entry.credit_source->port))
-    return early_inputs_[entry.credit_source->port].batches.push_back(std::move(entry));
-  const std::optional<NodeId> owner =
-      entry.credit_source ? relay_.find_missed_owner(entry.credit_source->port, entry.batch.header.destination)
-                          : std::nullopt;
-  owner ? relay_.enqueue_batch(*owner, std::move(entry)) : decode_batch(std::move(entry), now);
+  const GroundAddress address = entry.batch.header.destination;
+  if (entry.credit_source) {
+    const PortIndex port = entry.credit_source->port;
+    if (early_inputs_.contains(port)) return early_inputs_[port].batches.push_back(std::move(entry));
+    if (has_ground_peer(port)) return decode_batch(std::move(entry), now);
+    if (const std::optional<NodeId> owner = find_unlinked_owner(port, address))
+      return relay_.enqueue_batch(*owner, std::move(entry));
+  }
+  const std::optional<PortIndex> owner_port = peers_.find_owner(address);
+  owner_port ? peers_.enqueue_batch(*owner_port, std::move(entry)) : decode_batch(std::move(entry), now);
+}
+
+bool GroundNode::has_ground_peer(PortIndex port) const {
+  const std::optional<NodeIdentity>& peer = get_ports().get_status(port).peer;
+  return peer && peer->role == Role::Ground;
+}
+
+std::optional<NodeId> GroundNode::find_unlinked_owner(PortIndex arrival_port, GroundAddress address) const {
+  const std::optional<NodeId> owner = relay_.find_missed_owner(arrival_port, address);
+  return owner && !peers_.has_peer(*owner) ? owner : std::nullopt;
+}
+
+std::optional<PortIndex> GroundNode::find_next_port(PortIndex arrival_port, GroundAddress address) const {
+  if (has_ground_peer(arrival_port)) return std::nullopt;
+  const std::optional<NodeId> owner = find_unlinked_owner(arrival_port, address);
+  return owner ? relay_.find_station(*owner) : peers_.find_owner(address);
 }
 
 void GroundNode::decode_batch(RelayedBatch entry, TimePoint now) {

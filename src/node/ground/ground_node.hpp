@@ -5,6 +5,7 @@
 #include "mesh/forwarding/relay_queue.hpp"
 #include "mesh/forwarding/routed_message.hpp"
 #include "node/common/node.hpp"
+#include "node/ground/ground_peers.hpp"
 #include "node/ground/ground_relay.hpp"
 #include "node/ground/store_supervisor.hpp"
 #include "transfer/ground/receiver.hpp"
@@ -42,9 +43,7 @@ class GroundNode final : public Node {
   void poll_role(TimePoint now) override;
   void set_policy(const std::shared_ptr<const FleetPolicy>& policy) override { receiver_.set_policy(policy); }
   void handle_routed_message(RoutedMessage message, TimePoint now) override;
-  bool handle_backhaul_message(PortIndex port, ByteView message, TimePoint /*now*/) override {
-    return relay_.handle_message(port, message);
-  }
+  bool handle_backhaul_message(PortIndex port, ByteView message, TimePoint now) override;
   void route_tunnel_request(RoutedMessage request, TimePoint now) override;
   void on_message(PortIndex port, MessageChannel channel, ByteView message, TimePoint now) override;
   void on_batch(RelayedBatch entry, TimePoint now) override;
@@ -53,6 +52,11 @@ class GroundNode final : public Node {
   void admit_early_inputs(TimePoint now);
   void announce_store_state(TimePoint now);
   void announce_write_load(TimePoint now);
+  [[nodiscard]] bool has_ground_peer(PortIndex port) const;
+  /// Returns the owner if only a station leads to it.
+  [[nodiscard]] std::optional<NodeId> find_unlinked_owner(PortIndex arrival_port, GroundAddress address) const;
+  /// Returns the port toward the owner, or nullopt if this node must handle the message.
+  [[nodiscard]] std::optional<PortIndex> find_next_port(PortIndex arrival_port, GroundAddress address) const;
 
   StoreSupervisor supervisor_;
   std::map<PortIndex, EarlyInput> early_inputs_;
@@ -64,6 +68,9 @@ class GroundNode final : public Node {
   TimePoint next_write_load_time_;
   std::uint64_t received_symbol_hops_ = 0;
   GroundRelay relay_{get_id(), get_ports()};
+  GroundPeers peers_{get_id(), get_ports()};
+  TimePoint next_report_time_;
+  OptionalTime store_loss_time_;  ///< Since when no store has been usable.
 };
 
 }  // namespace crossflow

@@ -18,15 +18,11 @@ constexpr Duration kMaxQueueTime = 2s;
 
 GroundRelay::GroundRelay(NodeId id, PortSet& ports) : id_(id), ports_(ports), stations_(ports.size()) {}
 
-bool GroundRelay::handle_message(PortIndex port, ByteView message) {
-  const Result<backhaul::Message> parsed = parse_protobuf<backhaul::Message>(message);
-  if (!parsed || !parsed->has_station_report()) return false;
-  const backhaul::StationReport& report = parsed->station_report();
+void GroundRelay::handle_report(PortIndex port, const backhaul::StationReport& report) {
   set_ground_nodes(port, {report.ground_nodes().begin(), report.ground_nodes().end()});
   stations_[port].detected_terminals = {report.detected_terminals().begin(), report.detected_terminals().end()};
   stations_[port].prefers_other_stores =
       !stations_[port].ground_nodes.contains(id_) && std::ranges::count(report.bypassed_ground_nodes(), id_) == 0;
-  return true;
 }
 
 void GroundRelay::remove_station(PortIndex port) {

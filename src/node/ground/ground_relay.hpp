@@ -1,4 +1,5 @@
-// Passes on what a station gave this ground node only because it cannot reach the owner (journal/partial-backhaul.md).
+// Passes on, through a station, what belongs to a ground node that has no link to this one
+// (journal/partial-backhaul.md).
 #pragma once
 
 #include <map>
@@ -11,6 +12,10 @@
 
 namespace crossflow {
 
+namespace backhaul {
+class StationReport;
+}
+
 class PortSet;
 
 /// The owner of an address is its best ground node among all that any of this node's stations reach. Traffic for
@@ -22,16 +27,15 @@ class GroundRelay {
   GroundRelay(NodeId id, PortSet& ports);
 
   void add_port() { stations_.emplace_back(); }
-  /// Takes a message of MessageChannel::Backhaul. Returns false if its kind is unknown.
-  bool handle_message(PortIndex port, ByteView message);
+  void handle_report(PortIndex port, const backhaul::StationReport& report);
   /// Call it when a session starts or ends. Calls no link.
   void remove_station(PortIndex port);
 
   /// Returns the owner of `address`, if that is another node and the station at `arrival_port` does not reach it.
   [[nodiscard]] std::optional<NodeId> find_missed_owner(PortIndex arrival_port, GroundAddress address) const;
   [[nodiscard]] std::optional<PortIndex> find_station(NodeId owner) const;
-  [[nodiscard]] bool hears_terminal(PortIndex port, TerminalId terminal) const {
-    return stations_[port].detected_terminals.contains(terminal);
+  [[nodiscard]] const std::set<TerminalId>& get_detected_terminals(PortIndex port) const {
+    return stations_[port].detected_terminals;
   }
 
   /// The batch keeps its credit until it leaves. Calls no link.

@@ -51,17 +51,20 @@ void GroundWeights::set_write_load(NodeId node, WriteLoad load, TimePoint now) {
   position->second.write_load_time = now;
 }
 
-void GroundWeights::update_weights(std::span<const Sample> samples, TimePoint now) {
+void GroundWeights::update_weights(std::span<const Sample> samples, const std::set<NodeId>& other_nodes,
+                                   TimePoint now) {
   // A pause of the station is no time for which a node was slow.
   const double elapsed_seconds = std::min(1.0, to_seconds(now - std::exchange(update_time_, now).value_or(now)));
   for (const Sample& sample : samples) {
     GroundNodeState& node = nodes_[sample.identity.id];
     node.name = sample.identity.name;
     node.sample_time = now;
+    node.expiry_time = now + kGroundWeightLifetime;
     node.delay = sample.delay;
     if (sample.has_progress) node.progress_time = now;
   }
-  std::erase_if(nodes_, [&](const auto& entry) { return now > entry.second.sample_time + kGroundWeightLifetime; });
+  for (const NodeId id : other_nodes) nodes_[id].expiry_time = now + kGroundWeightLifetime;
+  std::erase_if(nodes_, [&](const auto& entry) { return now > entry.second.expiry_time; });
   for (auto& [id, node] : nodes_) {
     if (now > node.write_load_time + kMeasurementLifetime) node.write_load = {};
   }

@@ -4,6 +4,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 #include <span>
 #include <string>
 #include <vector>
@@ -33,7 +34,8 @@ class GroundWeights {
 
   void set_write_load(NodeId node, WriteLoad load, TimePoint now);
   /// Call it about ten times a second. A known node without a sample gets no weight, and is forgotten later.
-  void update_weights(std::span<const Sample> samples, TimePoint now);
+  /// `other_nodes` are known through other ground nodes. Avoiding them keeps the data of a region within it.
+  void update_weights(std::span<const Sample> samples, const std::set<NodeId>& other_nodes, TimePoint now);
 
   /// True if the delay of `node` is far above the median, in which an idle node counts as quick.
   [[nodiscard]] bool has_long_delay(NodeId node) const;
@@ -47,7 +49,8 @@ class GroundWeights {
   struct GroundNodeState {
     std::string name;
     double weight = 1;
-    TimePoint sample_time;
+    TimePoint sample_time = TimePoint::min();
+    TimePoint expiry_time;
     Duration delay{};
     TimePoint progress_time = TimePoint::min();
     WriteLoad write_load;

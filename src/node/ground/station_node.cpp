@@ -62,6 +62,7 @@ void StationNode::update_weights(TimePoint now) {
   if (now < next_weight_update_time_) return;
   next_weight_update_time_ = now + kInterval;
   std::vector<GroundWeights::Sample> samples;
+  std::set<NodeId> indirect_nodes;
   for (auto& [port, backhaul] : backhauls_) {
     const LinkStatus& status = get_ports().get_status(port);
     const std::uint64_t sent_symbols = forwarder_.get_sent_symbols(port);
@@ -69,18 +70,33 @@ void StationNode::update_weights(TimePoint now) {
     backhaul.delay =
         backhaul.delay_meter.measure_delay(sent_symbols + forwarder_.get_queued_symbols(port), released_symbols, now);
     const bool has_progress = std::exchange(backhaul.released_symbols, released_symbols) < released_symbols;
+    for (const auto& [peer, takes_detours] : backhaul.peers) indirect_nodes.insert(peer);
     // A distant node is not slow, although a lost packet needs a second round trip.
     if (selector_.is_selectable(port))
       samples.push_back({*status.peer, std::max(0ns, backhaul.delay - 2 * status.round_trip), has_progress});
   }
-  weights_.update_weights(samples, now);
+  weights_.update_weights(samples, indirect_nodes, now);
   for (auto& [port, backhaul] : backhauls_) {
     const LinkStatus& status = get_ports().get_status(port);
     const std::size_t withheld_symbols = subtract_saturating(status.outstanding_symbols, status.unconfirmed_symbols);
     const bool withholds_credit = withheld_symbols > status.unconfirmed_symbols + status.credit_symbols;
     backhaul.is_lagging = weights_.is_outrun(status.peer->id) ||
                           ((withholds_credit || status.has_own_queue) && weights_.has_long_delay(status.peer->id));
+    // A detour crosses the ground's network twice, and gains nothing if the node itself is slow.
+    const bool has_slow_path = weights_.has_long_delay(status.peer->id) && !withholds_credit;
+    forwarder_.set_detour_ports(port, has_slow_path ? list_detour_ports(status.peer->id) : std::vector<PortIndex>());
   }
+}
+
+std::vector<PortIndex> StationNode::list_detour_ports(NodeId owner) const {
+  std::vector<PortIndex> ports;
+  for (const auto& [port, backhaul] : backhauls_) {
+    const auto peer = backhaul.peers.find(owner);
+    if (peer != backhaul.peers.end() && peer->second && selector_.is_selectable(port) &&
+        !weights_.has_long_delay(get_ports().get_status(port).peer->id))
+      ports.push_back(port);
+  }
+  return ports;
 }
 
 void StationNode::send_weights(const ReturnRoute& route, TimePoint now) {
@@ -104,16 +120,12 @@ void StationNode::send_weights(const ReturnRoute& route, TimePoint now) {
 // lagging node as failed, although its incomplete segments must then be sent again.
 void StationNode::update_path_states(TimePoint now) {
   constexpr Duration kMaxDelay = 4s;
-  constexpr Duration kBackoffLifetime = 5min;
   for (auto& [port, backhaul] : backhauls_) {
-    const LinkStatus& status = get_ports().get_status(port);
-    if (backhaul.is_lagging && now >= backhaul.bypass_end_time &&
-        (backhaul.delay > kMaxDelay || forwarder_.get_queued_bytes(port) > relay_buffer_bytes_ / 2)) {
-      if (now > backhaul.bypass_end_time + kBackoffLifetime) backhaul.bypass_backoff.reset_delay();
-      backhaul.bypass_end_time = now + backhaul.bypass_backoff.take_delay();
-    }
-    const PathState usable_state = now < backhaul.bypass_end_time ? PathState::Slow : PathState::Working;
-    if (!selector_.set_path_state(port, status.is_mtu_black_hole ? PathState::Blocked : usable_state)) continue;
+    if (backhaul.is_lagging &&
+        (backhaul.delay > kMaxDelay || forwarder_.get_queued_bytes(port) > relay_buffer_bytes_ / 2))
+      backhaul.bypass.start_bypass(now);
+    const PathState state = backhaul.bypass.get_path_state(get_ports().get_status(port).is_mtu_black_hole, now);
+    if (!selector_.set_path_state(port, state)) continue;
     forwarder_.reassign_batches();
     get_controller().handle_input_change(now);
   }
@@ -136,14 +148,31 @@ void StationNode::handle_routed_message(RoutedMessage message, TimePoint now) {
 bool StationNode::handle_backhaul_message(PortIndex port, ByteView message, TimePoint now) {
   const Result<backhaul::Message> parsed = parse_protobuf<backhaul::Message>(message);
   if (!parsed || !selector_.has_port(port)) return false;
-  if (parsed->has_credit_request()) get_ports().grant_credit(port);
-  if (!parsed->has_write_load()) return parsed->has_credit_request();
-  const backhaul::WriteLoad& report = parsed->write_load();
-  WriteLoad load{.backlog_bytes = report.backlog_bytes()};
-  for (int index = 0; index < std::min(report.write_classes_size(), report.latencies_ms_size()); ++index)
-    load.latencies[report.write_classes(index)] = report.latencies_ms(index) * 1ms;
-  weights_.set_write_load(get_ports().get_status(port).peer->id, std::move(load), now);
+  if (parsed->has_credit_request()) {
+    get_ports().grant_credit(port);
+  } else if (parsed->has_write_load()) {
+    const backhaul::WriteLoad& report = parsed->write_load();
+    WriteLoad load{.backlog_bytes = report.backlog_bytes()};
+    for (int index = 0; index < std::min(report.write_classes_size(), report.latencies_ms_size()); ++index)
+      load.latencies[report.write_classes(index)] = report.latencies_ms(index) * 1ms;
+    weights_.set_write_load(get_ports().get_status(port).peer->id, std::move(load), now);
+  } else if (parsed->has_ground_report()) {
+    const backhaul::GroundReport& report = parsed->ground_report();
+    Backhaul& backhaul = backhauls_.at(port);
+    backhaul.peers.clear();
+    for (const NodeId peer : report.congested_peers()) backhaul.peers.emplace(peer, false);
+    for (const NodeId peer : report.peers()) backhaul.peers.emplace(peer, true);
+    if (std::exchange(backhaul.has_no_store, report.has_no_store()) != report.has_no_store())
+      get_controller().handle_input_change(now);
+  } else {
+    return false;
+  }
   return true;
+}
+
+bool StationNode::has_no_store() const {
+  return !backhauls_.empty() &&
+         std::ranges::all_of(backhauls_, [](const auto& entry) { return entry.second.has_no_store; });
 }
 
 void StationNode::route_tunnel_request(RoutedMessage request, TimePoint now) {

@@ -1,7 +1,6 @@
 // A ground station: passes data and requests from its antennas to the ground nodes. It has no durable state.
 #pragma once
 
-#include "base/core/backoff.hpp"
 #include "mesh/forwarding/station_forwarder.hpp"
 #include "node/common/mesh_node.hpp"
 #include "node/ground/backhaul_meter.hpp"
@@ -27,8 +26,10 @@ class StationNode final : public MeshNode {
     Duration delay{};
     std::uint64_t released_symbols = 0;
     bool is_lagging = false;  ///< The ground node or its path holds up its queue, and not the station's uplink.
-    Backoff bypass_backoff{10s, 5min, /*factor=*/4};
-    TimePoint bypass_end_time = TimePoint::min();
+    BypassTimer bypass;
+    // From the ground node's report.
+    bool has_no_store = false;
+    std::map<NodeId, bool> peers;  ///< True if it takes detours for that peer.
   };
 
   StationNode(const NodeSettings& settings, const NodeEnvironment& environment, TimePoint now);
@@ -43,7 +44,9 @@ class StationNode final : public MeshNode {
   Rate get_ground_capacity() override { return meter_.get_capacity(get_backhaul_capacity()); }
   [[nodiscard]] std::optional<PortIndex> select_ground_port() const override { return selector_.select_port({}); }
   [[nodiscard]] Rate get_backhaul_capacity() const;
+  [[nodiscard]] bool has_no_store() const override;
   void update_path_states(TimePoint now);
+  [[nodiscard]] std::vector<PortIndex> list_detour_ports(NodeId owner) const;
   void update_weights(TimePoint now);
   void send_weights(const ReturnRoute& route, TimePoint now);
 

@@ -5,9 +5,8 @@ namespace {
 
 constexpr double kBackhaulEndSeconds = 1e9;
 
-bool is_linked_without_rule(const ScenarioNode& node, const ScenarioNode& ground_node) {
-  return node.role == Role::Station &&
-         (node.region == ground_node.region || node.region.empty() || ground_node.region.empty());
+bool share_region(const ScenarioNode& node, const ScenarioNode& ground_node) {
+  return node.region == ground_node.region || node.region.empty() || ground_node.region.empty();
 }
 
 bool is_rule_of(const BackhaulRule& rule, const ScenarioNode& first, const ScenarioNode& second) {
@@ -54,7 +53,7 @@ std::vector<BackhaulPath> list_backhaul_paths(const Scenario& scenario) {
       if (ground_node <= node) continue;
       const ScenarioNode& first = scenario.nodes[node];
       const ScenarioNode& second = scenario.nodes[ground_node];
-      bool is_linked = is_linked_without_rule(first, second);
+      bool is_linked = first.role == Role::Ground ? scenario.has_ground_links : share_region(first, second);
       std::vector<const BackhaulRule*> rules;
       for (const BackhaulRule& rule : scenario.backhaul_rules) {
         if (!is_rule_of(rule, first, second)) continue;

@@ -144,6 +144,7 @@ class ScenarioReader {
                                            .value_or(defaults.relay_buffer_bytes);
     scenario_.relay_buffer_bytes = std::max(scale_size(buffer_bytes), std::min(buffer_bytes, kRelayBufferFloorBytes));
     ground_node_count_ = table.get_integer("ground_nodes", 1, kMaxGroundNodes);
+    scenario_.has_ground_links = table.get_bool("ground_links").value_or(defaults.has_ground_links);
     scenario_.backhaul_delay =
         table.get_duration("backhaul_delay_ms", 1ms, 0, kMaxDelayMilliseconds).value_or(defaults.backhaul_delay);
     scenario_.backhaul_rate = table.get_rate("backhaul_rate_mbps").value_or(defaults.backhaul_rate) * overrides_.scale;

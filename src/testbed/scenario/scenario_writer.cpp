@@ -29,6 +29,7 @@ std::string format_settings(const Scenario& scenario) {
   add_key("spool_bytes", scenario.spool_bytes);
   add_key("relay_buffer_bytes", scenario.relay_buffer_bytes);
   add_key("ground_nodes", scenario.list_nodes(Role::Ground).size());
+  add_key("ground_links", scenario.has_ground_links);
   add_key("backhaul_delay_ms", to_milliseconds(scenario.backhaul_delay));
   add_rate("backhaul_rate_mbps", scenario.backhaul_rate);
   add_key("core_slowdown", scenario.core_slowdown);

@@ -74,6 +74,9 @@ class StoreMonitor {
   /// As find_hang(), and also for a store that has refused its writes for kSilenceTimeout.
   [[nodiscard]] std::optional<Error> find_fault(std::size_t store_index, TimePoint now) const;
   [[nodiscard]] StoreState get_node_state(TimePoint now) const;
+  [[nodiscard]] bool has_usable_store() const {
+    return std::ranges::any_of(states_, [](const State& state) { return !state.is_down && !state.is_closed; });
+  }
 
  private:
   struct Call {

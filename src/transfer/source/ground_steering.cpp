@@ -49,6 +49,10 @@ std::vector<GroundAddress> GroundSteering::list_likely_addresses(GroundAddress a
   return addresses;
 }
 
+bool GroundSteering::is_owner_replaced(GroundAddress address, NodeId reporter, TimePoint now) const {
+  return now < expiry_time_ && find_owner(address).second == 0 && find_owner(address).first != reporter;
+}
+
 const GroundSteering::Weight& GroundSteering::find_owner(GroundAddress address) const {
   return *std::ranges::max_element(weights_, {},
                                    [&](const Weight& weight) { return score_ground_node(weight.first, address); });

@@ -123,6 +123,9 @@ void OutgoingStream::handle_report(const status_format::StreamReport& report, No
                                    TimePoint now) {
   const bool is_decoded = report.state() == status_format::DECODED;
   if (query_time < report_time_) return;
+  // The first owner can fail before it has reported anything.
+  const bool has_moved = reporter_ ? ground_node != reporter_
+                                   : is_steered_ && context_.steering.is_owner_replaced(destination_, ground_node, now);
   if (!update_owner(ground_node, is_decoded || !report.rank_runs().empty())) {
     query_time_ = get_earliest(query_time_, context_.align_query_time(now, kOwnerQueryInterval));
     return;
@@ -144,7 +147,7 @@ void OutgoingStream::handle_report(const status_format::StreamReport& report, No
     }
     for (; index < generations_.size(); ++index) set_rank(index, 0, ground_node, now);
   }
-  if (reporter_ && ground_node != reporter_) revocation_time_ = now;
+  if (has_moved) revocation_time_ = now;
   if (revocation_time_ == now) query_time_ = now;  // That query also starts one to the store.
   has_recent_progress_ = total_rank_ > previous_rank;
   if (has_recent_progress_) progress_time_ = query_time;

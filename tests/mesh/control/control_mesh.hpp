@@ -28,6 +28,7 @@ class ControlMesh : public VirtualTimeDriver {
 
     std::optional<NeighborLink> get_link(PortIndex port) override { return ports[port].link; }
     Rate get_ground_capacity() override { return ground_capacity; }
+    [[nodiscard]] bool has_no_store() const override { return is_storeless; }
     [[nodiscard]] bool has_waiting_data() const override { return !flows.empty(); }
     SatelliteState sample_load(TimePoint /*now*/) override { return {.flows = flows}; }
     void apply_allocation(ScheduledAllocation allocation, TimePoint /*now*/) override { round = std::move(allocation); }
@@ -43,6 +44,7 @@ class ControlMesh : public VirtualTimeDriver {
     std::vector<FlowState> flows;
     ScheduledAllocation round;
     Rate ground_capacity = 1e6_mbps;
+    bool is_storeless = false;
     bool refuses_messages = false;
     bool is_paused = false;
   };

@@ -84,6 +84,30 @@ TEST_F(ControllerTest, WithdrawsRoutesWithoutCountingToInfinityWhileNoGroundNode
   }
 }
 
+TEST_F(ControllerTest, StationWithoutAStoreCarriesNothingUnlessNoOtherHasOne) {
+  build_torus();
+  mesh.add_flow(5, /*tenant=*/1);
+  const auto set_storeless = [&](NodeId station, bool is_storeless) {
+    mesh.get_node(station).is_storeless = is_storeless;
+    mesh.get_controller(station).handle_input_change(mesh.get_time());
+    mesh.run_for(10s);
+  };
+  const PortIndex downlink = mesh.find_port(5, 48);
+  for (int repetition = 0; repetition < 3; ++repetition) {
+    set_storeless(48, true);
+    EXPECT_EQ(mesh.get_planned_rate(5, 48), 0);
+    EXPECT_GT(mesh.get_granted_rate(5), 0.9 * kDownlinkRate);
+    EXPECT_NE(mesh.get_controller(5).get_uplink_port().value(), downlink);
+    set_storeless(49, true);
+    EXPECT_GT(mesh.get_planned_rate(5, 48), 0);
+    EXPECT_EQ(mesh.get_controller(5).get_uplink_port(), downlink);
+    EXPECT_EQ(mesh.get_controller(5).get_hop_distance(), 1U);
+    set_storeless(48, false);
+    set_storeless(49, false);
+    EXPECT_GT(mesh.get_granted_rate(5), 1.8 * kDownlinkRate);
+  }
+}
+
 TEST(GroundRouteTest, LargeRegionWithdrawsItsRoutesSoonAfterItsLastContact) {
   constexpr NodeId kFleetSize = 600;
   ControlMesh mesh;

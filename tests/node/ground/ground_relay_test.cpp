@@ -2,7 +2,6 @@
 
 #include <gtest/gtest.h>
 
-#include "base/wire/protobuf_bytes.hpp"
 #include "mesh/forwarding/ground_selector.hpp"
 #include "node/common/port_set.hpp"
 #include "node/ground/backhaul.pb.h"
@@ -21,7 +20,7 @@ class RelayOfTwoStations : private PortObserver {
       message.mutable_station_report()->add_ground_nodes(port + 1);
       // An outranked node is in neither list, also in the reports of earlier versions.
       if (!is_first_outranked || port == 0) message.mutable_station_report()->add_bypassed_ground_nodes(2 - port);
-      EXPECT_TRUE(relay.handle_message(port, encode_protobuf(message)));
+      relay.handle_report(port, message.station_report());
     }
   }
 

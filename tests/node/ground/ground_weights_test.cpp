@@ -23,7 +23,7 @@ class GroundWeightsTest : public testing::Test {
         weights_.set_write_load(node.identity.id, node.write_load, now_);
         samples.push_back({node.identity, node.delay, node.has_progress});
       }
-      weights_.update_weights(samples, now_);
+      weights_.update_weights(samples, /*other_nodes=*/{}, now_);
     }
   }
 

@@ -1,0 +1,72 @@
+// Lets any ground node take any batch: it passes on to the owner what a station could not send there
+// (journal/backhaul.md).
+#pragma once
+
+#include <map>
+#include <optional>
+#include <set>
+#include <vector>
+
+#include "mesh/forwarding/ground_selector.hpp"
+#include "mesh/forwarding/relay_queue.hpp"
+#include "node/common/return_tunnel.hpp"
+#include "transfer/ground/store_health.hpp"
+
+namespace crossflow {
+
+namespace backhaul {
+class GroundReport;
+}
+
+class PortSet;
+
+/// What a ground node tells its neighbors about itself.
+struct GroundState {
+  StoreState store_state = StoreState::Working;
+  bool has_usable_store = true;
+  std::set<TerminalId> detected_terminals;  ///< By its stations.
+};
+
+/// The owner of an address is the rendezvous winner among this node and its peers with the best StoreState. Only what
+/// has come from a station is passed on, so nothing circulates. While the nodes' views differ, the source repairs.
+class GroundPeers {
+ public:
+  GroundPeers(NodeId id, PortSet& ports);
+
+  /// A ground node becomes a peer with its first report.
+  void handle_report(PortIndex port, const backhaul::GroundReport& report);
+  /// Call it when a session starts or ends. Calls no link.
+  void remove_port(PortIndex port);
+
+  /// Returns the owner's port, or nullopt if this node is the owner.
+  [[nodiscard]] std::optional<PortIndex> find_owner(GroundAddress address) const;
+  [[nodiscard]] bool has_peer(NodeId node) const;
+  [[nodiscard]] std::optional<PortIndex> find_terminal(TerminalId terminal) const;
+
+  /// The batch keeps its credit until it leaves. `port` is a result of find_owner(). Calls no link.
+  void enqueue_batch(PortIndex port, RelayedBatch entry) { peers_.at(port).queue.push(std::move(entry)); }
+  /// Starts the handoffs that the links allow. Returns the batches whose owner has changed.
+  std::vector<RelayedBatch> poll(TimePoint now);
+  /// Sends a report to each neighbor that lacks the current one.
+  void report_state(GroundState state, TimePoint now);
+  [[nodiscard]] OptionalTime get_wake_time() const { return wake_time_; }
+  [[nodiscard]] std::uint64_t get_forwarded_symbols() const { return forwarded_symbols_; }
+
+ private:
+  struct Peer {
+    NodeId id = 0;
+    GroundState state;
+    RelayQueue queue;
+    BypassTimer bypass;
+  };
+
+  PortSet& ports_;
+  GroundSelector selector_;
+  std::map<PortIndex, Peer> peers_;
+  std::vector<RelayedBatch> orphaned_batches_;  ///< Of ended sessions.
+  std::map<PortIndex, Bytes> sent_reports_;
+  OptionalTime wake_time_;
+  std::uint64_t forwarded_symbols_ = 0;
+};
+
+}  // namespace crossflow
