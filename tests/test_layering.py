@@ -35,7 +35,7 @@ GROUND_LAYERS = [
 ]
 TESTBED_LAYERS = [
     "testbed/link_model testbed/random_trials testbed/simulated_credentials testbed/simulated_disk testbed/slow_io",
-    "testbed/baselines testbed/emulated_network testbed/scenario testbed/virtual_fleet",
+    "testbed/baselines testbed/emulated_network testbed/scenario testbed/simulated_catalog testbed/virtual_fleet",
     "testbed/run_record",
     "testbed/report",
     "testbed/emulator testbed/simulator",

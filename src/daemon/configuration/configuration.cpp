@@ -68,6 +68,10 @@ void read_store(ConfigurationTable& table, StoreSettings& store) {
   for (const std::string& location : table.get_strings("locations").value_or(std::vector<std::string>())) {
     store.locations.push_back(location.find("://") == std::string::npos ? table.resolve_path(location) : location);
   }
+  store.catalog = table.get_string("catalog");
+  if (store.catalog == "") table.reject_key("catalog", "expected the path of an SQLite file or a postgresql:// URI");
+  if (store.catalog && store.catalog->find("://") == std::string::npos)
+    store.catalog = table.resolve_path(*store.catalog);
   store.lease_duration = table.get_duration("lease_hours", 1h, 0.01, 100'000);
 }
 

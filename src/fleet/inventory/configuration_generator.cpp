@@ -25,7 +25,9 @@ class FleetChecker {
                                                      {"coding", std::string(to_string(settings.coding))}};
     std::map<std::string, std::string> file_values = configuration.startup_values;
     if (node.role == Role::Satellite) shared_values["tenants"] = file_values["tenants"];
-    if (node.role == Role::Ground) shared_values["store.locations"] = file_values["store.locations"];
+    for (const char* key : {"store.locations", "store.catalog"}) {
+      if (node.role == Role::Ground) shared_values[key] = file_values[key];
+    }
     for (const auto& [key, value] : shared_values) {
       const auto& [first_name, first_value] = first_values_.try_emplace(key, node.name, value).first->second;
       if (value != first_value)

@@ -13,12 +13,6 @@ constexpr std::string_view kOutcomeNames[] = {"release", "cancel", "unresolved",
 /// The rows of `files` that may lack their row of `releases`.
 constexpr std::string_view kNewFiles = "files WHERE file_number > COALESCE((SELECT MAX(file_number) FROM releases), 0)";
 
-WallTime to_wall_time(const SqlValue& value) { return WallTime(std::chrono::microseconds(value.get_integer())); }
-
-std::int64_t to_microseconds(WallTime time) {
-  return std::chrono::floor<std::chrono::microseconds>(time.time_since_epoch()).count();
-}
-
 std::string encode_metadata(const std::map<std::string, std::string>& metadata) {
   boost::json::object json;
   for (const auto& [key, value] : metadata) json.emplace(key, value);
@@ -50,8 +44,8 @@ Result<FileRow> parse_columns(const SqlRow& row) {
   ReleaseInfo& release = record.release.emplace(ReleaseInfo{.name = row[6].get_text(),
                                                             .size = row[7].get_unsigned(),
                                                             .satellite = row[9].get_text(),
-                                                            .accept_time = to_wall_time(row[10]),
-                                                            .release_time = to_wall_time(row[11]),
+                                                            .accept_time = parse_stored_time(row[10].get_integer()),
+                                                            .release_time = parse_stored_time(row[11].get_integer()),
                                                             .signature = row[13].get_bytes(),
                                                             .certificate = row[14].get_bytes()});
   ASSIGN_OR_RETURN(release.sha256, to_digest(row[8].get_bytes()));
@@ -111,8 +105,8 @@ std::size_t FileInsertions::add_file(const LedgerRecord& record, FileOutcome out
                           origin.session_id,
                           origin.entry_number,
                           release.size,
-                          to_microseconds(release.accept_time),
-                          to_microseconds(release.release_time),
+                          encode_stored_time(release.accept_time),
+                          encode_stored_time(release.release_time),
                           certificate->second,
                           kOutcomeNames[static_cast<std::size_t>(outcome)],
                           record.attempt_id,

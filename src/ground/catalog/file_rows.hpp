@@ -15,6 +15,11 @@ inline constexpr std::size_t kFileColumnCount = 15;
 inline constexpr std::string_view kFileTables =
     "files LEFT JOIN certificates ON certificates.certificate_id = files.certificate_id";
 
+inline std::int64_t encode_stored_time(WallTime time) {
+  return std::chrono::floor<std::chrono::microseconds>(time.time_since_epoch()).count();
+}
+inline WallTime parse_stored_time(std::int64_t count) { return WallTime(std::chrono::microseconds(count)); }
+
 enum class FileOutcome : std::uint8_t {
   Release,
   Cancel,

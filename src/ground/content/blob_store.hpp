@@ -46,6 +46,9 @@ class BlobStore {
   /// Atomically and durably creates a record, or fails with AlreadyExists. After another error it may still appear.
   virtual Result<> create_record(const std::string& key, std::string_view text) = 0;
   virtual Result<std::optional<std::string>> read_record(const std::string& key) = 0;
+  virtual Result<bool> has_record(const std::string& key) {
+    return read_record(key).map([](const auto& text) { return text.has_value(); });
+  }
   /// Makes the records that are visible in `directory` durable, whoever created them.
   virtual Result<> sync_records(const std::string& /*directory*/) { return {}; }
   /// Returns the names of the direct children in any order; none if `directory` is absent.

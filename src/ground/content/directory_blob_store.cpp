@@ -73,6 +73,8 @@ class DirectoryBlobStore final : public BlobStore {
     return std::string(as_string_view(*bytes));
   }
 
+  Result<bool> has_record(const std::string& key) override { return file_system_.has_path(get_path(key)); }
+
   Result<> sync_records(const std::string& directory) override {
     return file_system_.sync_directory(get_path(directory));
   }
@@ -148,7 +150,6 @@ class DirectoryBlobStore final : public BlobStore {
                      [&](const Attempt& attempt) { return get_parent_path(get_blob_path(attempt)); });
     if (group_sync) return results;
     sync_directories(results, blobs, nullptr, [&](const Attempt& attempt) { return get_tenant_path(attempt.file); });
-    sync_directories(results, blobs, nullptr, [&](const Attempt&) { return root_; });
     return results;
   }
 
@@ -163,7 +164,6 @@ class DirectoryBlobStore final : public BlobStore {
     RETURN_IF_ERROR(file_system_.sync_directory(get_parent_path(path)));
     if (kind != PathKind::Other) return BlobState::Revoked;
     RETURN_IF_ERROR(ignore_error(ErrorCode::NotFound, file_system_.sync_directory(get_tenant_path(attempt.file))));
-    RETURN_IF_ERROR(file_system_.sync_directory(root_));
     return BlobState::Published;
   }
 
@@ -311,7 +311,6 @@ class DirectoryBlobStore final : public BlobStore {
 
   Result<> write_record(const std::string& path, std::string_view text) {
     ASSIGN_OR_RETURN(const auto file, file_system_.open_file(path, OpenMode::CreateExclusive));
-    mark_store_file(file_system_, path);
     RETURN_IF_ERROR(file->allow_all_readers());  // The record's directory alone decides who can read it.
     RETURN_IF_ERROR(file->write_bytes(0, as_byte_view(text)));
     return file->sync_data();
@@ -372,11 +371,21 @@ class DirectoryBlobStore final : public BlobStore {
     return make_error(ErrorCode::Conflict, "cannot publish {}, because that path is occupied", path);
   }
 
+  /// The directory must be durable before the rename, or a power loss could leave only the tombstone.
   Result<> create_tenant_directory(const std::string& tenant) {
     const std::string path = get_tenant_path({tenant});
-    return ignore_error(ErrorCode::AlreadyExists, file_system_.create_private_directory(path).and_then([&] {
-      return restore_access_acl(file_system_, get_path(fmt::format("{}/{}", kPublicationArea, tenant)), path);
-    }));
+    const Result<> creation = file_system_.create_private_directory(path);
+    RETURN_IF_ERROR(ignore_error(ErrorCode::AlreadyExists, creation));
+    std::unique_lock lock(mutex_);
+    if (creation) prepared_areas_.erase(path);
+    if (prepared_areas_.contains(path)) return {};
+    lock.unlock();
+    if (creation)
+      RETURN_IF_ERROR(restore_access_acl(file_system_, get_path(fmt::format("{}/{}", kPublicationArea, tenant)), path));
+    RETURN_IF_ERROR(file_system_.sync_directory(root_));
+    lock.lock();
+    prepared_areas_.insert(path);
+    return {};
   }
 
   std::unique_ptr<GroupSync> start_sync(std::span<Blob* const> blobs) {
@@ -412,7 +421,6 @@ class DirectoryBlobStore final : public BlobStore {
       RETURN_IF_ERROR(link_upload(blob, path));
     } else {
       ASSIGN_OR_RETURN(const auto file, file_system_.open_file(path, OpenMode::CreateExclusive));
-      mark_store_file(file_system_, path);
       RETURN_IF_ERROR(content_handler_.write_file(*file, blob.content, blob.release->size));
       backdate_coarse_timestamp(file_system_, path);
       if (needs_sync) RETURN_IF_ERROR(file->sync_data());
@@ -454,7 +462,6 @@ class DirectoryBlobStore final : public BlobStore {
     ASSIGN_OR_RETURN(const auto file, file_system_.open_file(path, OpenMode::Create));
     ASSIGN_OR_RETURN(const std::uint64_t current_size, file->get_size());
     if (current_size != size) {  // Otherwise another node has started this upload too.
-      mark_store_file(file_system_, path);
       // On tmpfs, an allocation clears every page, which takes as long as writing it.
       if (struct statfs volume{}; is_posix_ && (::statfs(path.c_str(), &volume) != 0 || volume.f_type != TMPFS_MAGIC ||
                                                 !space_.check_space(2 * (size + reserved_bytes))))

@@ -59,6 +59,7 @@ void cancel_in_ledger(StoreSupervisor& stores, const commands::Command& command,
 }
 
 std::unique_ptr<GroundRecords> open_ground_records(StoreSupervisor& stores, const RoleEnvironment& environment) {
+  if (stores.get_database()) return make_catalog_records(stores.get_database(), environment.node.credentials);
   return make_ledger_records(stores.get_store(), environment.configuration.store.locations,
                              environment.node.credentials);
 }

@@ -163,6 +163,8 @@ struct DeliveryStoreSettings {
 
 /// The store keeps its own state under this entry of its root. Every other entry is a tenant's directory.
 inline constexpr std::string_view kStoreStateDirectory = ".crossflow";
+/// The record .crossflow/format of a store that has a catalog. Earlier versions refuse it.
+inline constexpr std::string_view kCatalogStoreFormat = "crossflow delivery store, format 3\n";
 
 /// Spreads file IDs over `stores`, of which there is at least one.
 std::unique_ptr<DeliveryStore> combine_stores(std::vector<std::unique_ptr<DeliveryStore>> stores);

@@ -33,6 +33,10 @@ Result<> open_store_format(StoreBackend& backend, StorePosition position, bool i
   if (!format) {
     ASSIGN_OR_RETURN(format, backend.register_record(kFormatKey, expected_format));
   }
+  if (format == kCatalogStoreFormat) {
+    return make_error(ErrorCode::UnsupportedFormat, "{} has a catalog, which store.catalog must name",
+                      backend.get_location());
+  }
   if (!format->starts_with(kFormatLine) && !format->starts_with(store_format_1::kFormatLine)) {
     return make_error(ErrorCode::UnsupportedFormat, R"({} is a "{}", expected a "{}")", backend.get_location(),
                       get_first_line(*format), get_first_line(kFormatLine));

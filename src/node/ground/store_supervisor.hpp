@@ -3,14 +3,16 @@
 
 #include "base/core/component_fault.hpp"
 #include "fleet/agent/store_checkpoint_replica.hpp"
+#include "ground/catalog/catalog_store.hpp"
 #include "ground/ledger/rollback_detection/guarded_store.hpp"
 #include "transfer/ground/store_monitor.hpp"
 
 namespace crossflow {
 
 struct GroundStores {
-  std::vector<StoreLocation> locations;  ///< At least one.
+  std::vector<StoreLocation> locations;  ///< At least one. With a catalog, only their names are used.
   DeliveryStoreSettings settings;
+  std::optional<CatalogSettings> catalog;
 };
 
 struct StoreReport {
@@ -49,25 +51,41 @@ class StoreSupervisor {
   void cancel_product(const FileKey& product, std::function<void(Result<>)> callback);
 
   [[nodiscard]] DeliveryStore& get_store() { return *combined_store_; }
+  /// Returns null for stores without a catalog.
+  [[nodiscard]] std::shared_ptr<Database> get_database() const { return database_; }
+  /// A fault of the catalog is that of each store that has none of its own.
   [[nodiscard]] std::vector<StoreReport> get_reports() const;
   void add_faults(std::vector<ComponentFault>& faults) const;
 
  private:
   struct SupervisedStore {
     GuardedStore* store;
-    OptionalTime check_time;  // nullopt during a check.
     std::optional<std::uint64_t> version;
+  };
+  struct PeriodicCheck {
+    std::string name;
+    std::size_t store_index;  // For the monitor.
+    std::function<Result<>()> run_check;
+    OptionalTime due_time;  // nullopt during a check.
   };
 
   /// Fails while neither the node's state nor a neighbor has told it the fleet's stores. It may then have created a
   /// store in an empty mount point, where a cancellation would prevent no release.
   [[nodiscard]] Result<> check_fleet_knowledge() const;
   void pass_known_stores(WallTime wall_time);
-  void start_check(std::size_t index, TimePoint now);
+  void set_known_stores(bool is_urgent, WallTime wall_time);
+  void announce_stores(const KnownStores& announcement);
+  void poll_catalog();
+  void start_check(PeriodicCheck& check, TimePoint now);
+  [[nodiscard]] CatalogReport get_catalog_report() const;
 
   const NodeId node_;
   StoreCheckpointReplica& checkpoints_;
-  std::vector<SupervisedStore> stores_;
+  std::vector<SupervisedStore> stores_;  // Empty if there is a catalog.
+  CatalogStore* catalog_ = nullptr;
+  std::shared_ptr<Database> database_;
+  std::optional<std::uint64_t> catalog_version_;
+  std::vector<PeriodicCheck> checks_;
   std::unique_ptr<DeliveryStore> combined_store_;  // Owns the stores.
   KnownStores passed_stores_;
   std::optional<std::uint64_t> passed_version_;

@@ -128,6 +128,7 @@ void add_paths(const Deployment& deployment, NodeIndex node, const NodeSettings&
   toml::array locations;
   for (const std::string& location : deployment.store_locations) locations.push_back(location);
   root.insert("store", toml::table{{"locations", std::move(locations)}});
+  if (!deployment.catalog.empty()) root["store"].as_table()->insert("catalog", deployment.catalog);
 }
 
 }  // namespace

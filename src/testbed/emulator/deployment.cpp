@@ -6,7 +6,9 @@
 #include "base/file_system/file_system.hpp"
 #include "daemon/runtime/socket_address.hpp"
 #include "fleet/authority/key_directory.hpp"
+#include "ground/database/database.hpp"
 #include "ground/s3/s3_client.hpp"
+#include "ground/store/delivery_store.hpp"
 #include "testbed/emulator/placement.hpp"
 #include "testbed/emulator/speed_limiter.hpp"
 #include "testbed/run_record/run_directory.hpp"
@@ -97,6 +99,13 @@ Result<> assign_store_locations(Deployment& deployment, const EmulationOptions& 
     const fs::path directory = deployment.output_directory / kStoreDirectoryName;
     for (const ScenarioStore& store : deployment.scenario.stores)
       deployment.store_locations.push_back(deployment.scenario.stores.size() == 1 ? directory : directory / store.name);
+  }
+  deployment.catalog = options.catalog;
+  if (options.catalog == "sqlite" && !deployment.has_s3_store) {
+    deployment.catalog = fmt::format("{}/{}/catalog.db", deployment.store_locations.front(), kStoreStateDirectory);
+  } else if (!options.catalog.empty() && !is_postgres_uri(options.catalog)) {
+    return make_error(ErrorCode::InvalidArgument,
+                      "--catalog must be a postgresql:// URI, or sqlite for a directory store");
   }
   return SpeedLimiter::check_limits(deployment);
 }

@@ -2,6 +2,7 @@
 // of its own satellites' files after the acknowledgement, and takes the time of release from the record.
 #include <set>
 
+#include "ground/catalog/catalog_store.hpp"
 #include "ground/ledger/store_backends/open_store.hpp"
 #include "ground/s3/s3_client.hpp"
 #include "ground/store/delivery_store.hpp"
@@ -83,6 +84,15 @@ class S3Observer final : public StoreObserver {
   Result<> open_store() {
     const std::lock_guard lock(open_mutex_);
     if (store_) return {};
+    if (const std::string& catalog = context_.deployment.catalog; !catalog.empty()) {
+      CatalogSettings settings;
+      ASSIGN_OR_RETURN(settings.database, open_database(catalog, DatabaseAccess::Read));
+      for (const std::string& location : context_.deployment.store_locations) {
+        ASSIGN_OR_RETURN(settings.locations.emplace_back().store, open_blob_store(location, {}));
+      }
+      store_ = std::make_unique<CatalogStore>(std::move(settings), DeliveryStoreSettings(), NodeId{0});
+      return {};
+    }
     ASSIGN_OR_RETURN(store_, open_delivery_store(context_.deployment.store_locations, {.is_read_only = true}));
     return {};
   }
@@ -90,6 +100,7 @@ class S3Observer final : public StoreObserver {
   Result<std::vector<FileKey>> list_files() {
     RETURN_IF_ERROR(open_store());
     std::vector<FileKey> keys;
+    const std::lock_guard lock(catalog_mutex_);
     ASSIGN_OR_RETURN(const std::vector<std::string> tenants, store_->list_tenants());
     for (const std::string& tenant : tenants) {
       ASSIGN_OR_RETURN(const std::vector<std::string> file_ids, store_->list_file_ids(tenant));
@@ -101,7 +112,9 @@ class S3Observer final : public StoreObserver {
   /// Returns nullopt if the file has no released object.
   Result<std::optional<LedgerRecord>> record_release(const FileKey& key) {
     RETURN_IF_ERROR(open_store());
+    auto lock = context_.deployment.catalog.empty() ? std::unique_lock<std::mutex>() : std::unique_lock(catalog_mutex_);
     ASSIGN_OR_RETURN(std::optional<LedgerRecord> record, store_->read_record(key));
+    lock = {};
     if (!record || !record->release) return std::nullopt;
     const Result<std::unique_ptr<File>> file = store_->open_release(*record);
     if (!file && file.error().code == ErrorCode::NotFound) return std::nullopt;
@@ -120,6 +133,7 @@ class S3Observer final : public StoreObserver {
 
   RunContext context_;
   std::mutex open_mutex_;
+  std::mutex catalog_mutex_;  // Limits each of many hosts to one connection to the database server.
   std::unique_ptr<DeliveryStore> store_;
   std::map<std::string, S3Client> clients_;  // By URL prefix.
   std::set<FileKey> checked_files_;

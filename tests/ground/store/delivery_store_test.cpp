@@ -3,11 +3,13 @@
 
 #include <future>
 
+#include "ground/catalog/catalog_store.hpp"
 #include "ground/ledger/store_backends/open_store.hpp"
 #include "testbed/simulated_disk/simulated_disk.hpp"
 #include "testbed/simulator/omitted_content.hpp"
 #include "tests/ground/store/minio_server.hpp"
 #include "tests/ground/store/mock_s3_server.hpp"
+#include "tests/support/postgres_server.hpp"
 
 namespace crossflow {
 namespace {
@@ -22,12 +24,14 @@ const FileKey kKey{"acme", "scene.1"};
 class DeliveryStoreTest : public testing::TestWithParam<std::string> {
  protected:
   void SetUp() override {
-    if (GetParam() == "Minio") {
+    if (GetParam().starts_with("Minio")) {
       if (!MinioServer::is_installed()) GTEST_SKIP() << "MinIO is not installed; run scripts/install-minio.sh";
       s3_settings_ = minio_.emplace().get_settings();
       s3_settings_->prefix = "site 1/deliveries/";
     }
-    if (GetParam() == "MockS3") s3_settings_ = mock_.emplace().get_settings();
+    if (GetParam().starts_with("MockS3")) s3_settings_ = mock_.emplace().get_settings();
+    if (GetParam().ends_with("Sqlite")) catalog_ = directory_.get_path() + "/catalog.db";
+    if (GetParam().ends_with("Postgres")) catalog_ = postgres_.emplace().get_uri();
     store = require_value(open_store());
     other_store = require_value(open_store());
   }
@@ -38,6 +42,18 @@ class DeliveryStoreTest : public testing::TestWithParam<std::string> {
   Result<std::unique_ptr<DeliveryStore>> open_store() {
     const DeliveryStoreSettings settings{.seed = ++node_count_};
     const std::string& path = directory_.get_path();
+    if (!catalog_.empty()) {
+      CatalogSettings catalog{require_value(open_database(catalog_, DatabaseAccess::Create))};
+      for (const char* name : {"a", "b"}) {
+        std::optional<S3Settings> s3_settings = s3_settings_;
+        if (s3_settings) s3_settings->prefix += fmt::format("{}/", name);
+        catalog.locations.push_back({s3_settings ? open_s3_blob_store(*s3_settings, settings)
+                                                 : require_value(open_blob_store(path + "/" + name, settings))});
+      }
+      auto catalog_store = std::make_unique<CatalogStore>(catalog, settings, static_cast<NodeId>(node_count_));
+      RETURN_IF_ERROR(catalog_store->get_guard().check_catalog());
+      return catalog_store;
+    }
     if (s3_settings_) return open_s3_store(*s3_settings_, settings.seed);
     if (GetParam() == "SimulatedDisk") return open_directory_store(*simulated_file_system_, "store", settings);
     if (GetParam() == "Sharded") return open_delivery_store({path + "/a", path + "/b", path + "/c/"}, settings);
@@ -46,8 +62,15 @@ class DeliveryStoreTest : public testing::TestWithParam<std::string> {
 
   /// Returns a file of three segments.
   static SampleFile make_large_file(std::uint64_t seed, const FileKey& key = kKey) {
-    const std::uint64_t segment_bytes = GetParam() == "Minio" ? kMinS3SegmentBytes : 600'001;
+    const std::uint64_t segment_bytes = GetParam().starts_with("Minio") ? kMinS3SegmentBytes : 600'001;
     return {key, seed, 2 * segment_bytes + 1, segment_bytes};
+  }
+
+  /// Returns the stored segments after the write. With a catalog, its status omits them while the file is incomplete.
+  std::vector<std::uint32_t> write_segment(const SampleFile& file, DeliveryStore& writer, std::uint32_t index) {
+    const DeliveryStatus status = require_value(file.write_segment(writer, index));
+    return catalog_.empty() ? status.stored_segments
+                            : require_value(writer.get_status(file.key, kStartTime)).stored_segments;
   }
 
   void expect_release(const Result<LedgerRecord>& record, const SampleFile& file) {
@@ -68,6 +91,8 @@ class DeliveryStoreTest : public testing::TestWithParam<std::string> {
   std::optional<MinioServer> minio_;
   std::optional<MockS3Server> mock_;
   std::optional<S3Settings> s3_settings_;
+  std::optional<PostgresServer> postgres_;
+  std::string catalog_;
   std::uint64_t node_count_ = 0;
 };
 
@@ -76,8 +101,11 @@ class ThreadedDeliveryStoreTest : public DeliveryStoreTest {};
 std::string get_test_name(const testing::TestParamInfo<std::string>& parameter) { return parameter.param; }
 
 INSTANTIATE_TEST_SUITE_P(, DeliveryStoreTest,
-                         testing::Values("Directory", "SimulatedDisk", "Sharded", "MockS3", "Minio"), get_test_name);
-INSTANTIATE_TEST_SUITE_P(, ThreadedDeliveryStoreTest, testing::Values("Directory", "Minio"), get_test_name);
+                         testing::Values("Directory", "SimulatedDisk", "Sharded", "MockS3", "Minio", "DirectorySqlite",
+                                         "DirectoryPostgres", "MockS3Sqlite", "MinioPostgres"),
+                         get_test_name);
+INSTANTIATE_TEST_SUITE_P(, ThreadedDeliveryStoreTest,
+                         testing::Values("Directory", "Minio", "DirectorySqlite", "MinioPostgres"), get_test_name);
 
 TEST_P(DeliveryStoreTest, BatchReleasesEachFileIdOnceAndIsolatesFailures) {
   std::vector<SampleFile> files;
@@ -103,9 +131,9 @@ TEST_P(DeliveryStoreTest, BatchReleasesEachFileIdOnceAndIsolatesFailures) {
 
 TEST_P(DeliveryStoreTest, AnyNodeCommitsSegmentsThatSeveralNodesWrote) {
   const SampleFile file = make_large_file(1, {"Société & <Co>", "a+b %2F?#=\"1\"\uffff.json"});
-  EXPECT_THAT(require_value(file.write_segment(*store, 2)).stored_segments, ElementsAre(2));
-  EXPECT_THAT(require_value(file.write_segment(*other_store, 0)).stored_segments, ElementsAre(0, 2));
-  EXPECT_THAT(require_value(file.write_segment(*store, 0)).stored_segments, ElementsAre(0, 2));
+  EXPECT_THAT(write_segment(file, *store, 2), ElementsAre(2));
+  EXPECT_THAT(write_segment(file, *other_store, 0), ElementsAre(0, 2));
+  EXPECT_THAT(write_segment(file, *store, 0), ElementsAre(0, 2));
   EXPECT_FALSE(require_value(file.commit_file(*store)).record);
   EXPECT_THAT(describe_result(store->read_manifest(file.key)), StartsWith("not_found"));
   EXPECT_TRUE(require_value(other_store->write_manifest(file.layout, Bytes{0, 1}, kStartTime)).has_manifest);
@@ -141,8 +169,9 @@ TEST_P(DeliveryStoreTest, TwoFilesWithOneIdNeverMix) {
 TEST_P(DeliveryStoreTest, CancelFreesTheStagingAndPreventsRelease) {
   const SampleFile file = make_large_file(1);
   require_value(file.write_segment(*store, 0));
-  const LedgerRecord expected{.key = file.key};
-  EXPECT_EQ(require_value(other_store->cancel_file(file.key)), expected);
+  const LedgerRecord record = require_value(other_store->cancel_file(file.key));
+  const LedgerRecord expected{.key = file.key, .store_index = record.store_index};
+  EXPECT_EQ(record, expected);
   EXPECT_EQ(require_value(store->collect_staging(kStartTime)), 0U);
   EXPECT_EQ(require_value(file.deliver_file(*store)), expected);
 }
@@ -222,6 +251,7 @@ TEST_P(ThreadedDeliveryStoreTest, RacingNodesAgreeOnOneRelease) {
         // A call that loses a race may fail, and a ground node retries it.
         for (int try_count = 0; try_count < 10; ++try_count) {
           if ((record = files[index / 3].deliver_file(index % 2 == 0 ? *store : *other_store))) break;
+          std::this_thread::sleep_for(1ms * (1 << try_count));
         }
         return record;
       }));

@@ -1,11 +1,9 @@
 // Crashes and races of the release protocol, at the granularity of one system call or one S3 request.
 #include <gtest/gtest.h>
 
-#include <condition_variable>
 #include <deque>
 #include <map>
 #include <set>
-#include <thread>
 
 #include "base/naming/product_metadata.hpp"
 #include "ground/ledger/release_protocol/product_cancellation.hpp"
@@ -13,6 +11,7 @@
 #include "ground/ledger/store_backends/open_store.hpp"
 #include "tests/ground/store/mock_s3_server.hpp"
 #include "tests/ground/store/store_fixture.hpp"
+#include "tests/support/stepped_thread.hpp"
 #include "tests/support/storage_support.hpp"
 
 namespace crossflow {
@@ -52,42 +51,20 @@ const SampleFile& get_file(Task task) {
   return kFiles[task < LargeMember ? task : task - LargeMember + OtherSmall + 1];
 }
 
-/// A ground node that performs one task, and runs only while the test's thread waits in run_operations().
-class SteppedNode {
+/// A ground node that performs one task.
+class SteppedNode : public SteppedThread {
  public:
-  SteppedNode(StoreFixture& fixture, Task task) : thread_([this, &fixture, task] { run_task(fixture, task); }) {}
-  ~SteppedNode() { kill_process(); }
-
-  /// Returns false if the task has ended.
-  bool run_operations(std::uint64_t count, bool should_fail = false) {
-    std::unique_lock lock(mutex_);
-    allowed_count_ = count;
-    should_fail_ = should_fail;
-    is_running_ = true;
-    condition_.notify_all();
-    condition_.wait(lock, [&] { return !is_running_ || has_ended_; });
-    return !has_ended_;
+  SteppedNode(StoreFixture& fixture, Task task) {
+    start_thread([this, &fixture, task] { run_task(fixture, task); });
   }
-  void finish_task() { run_operations(UINT64_MAX); }
-  void kill_process() { run_operations(UINT64_MAX, /*should_fail=*/true); }
+  ~SteppedNode() { kill_process(); }
 
   /// The record for which the node would sign a receipt.
   std::optional<LedgerRecord> receipt;
   bool has_cancelled_product = false;
 
  private:
-  bool wait_for_turn() {
-    std::unique_lock lock(mutex_);
-    for (; allowed_count_ == 0; condition_.wait(lock)) {
-      is_running_ = false;
-      condition_.notify_all();
-    }
-    --allowed_count_;
-    return !should_fail_;
-  }
-
   void run_task(StoreFixture& fixture, Task task) {
-    wait_for_turn();
     if (const auto store = fixture.open_store([this] { return wait_for_turn(); })) {
       if (task == Collect) {
         std::ignore = (*store)->collect_staging(kTimeAfterLease);
@@ -99,18 +76,7 @@ class SteppedNode {
         receipt = *record;
       }
     }
-    const std::lock_guard lock(mutex_);
-    has_ended_ = true;
-    condition_.notify_all();
   }
-
-  std::mutex mutex_;
-  std::condition_variable condition_;
-  std::uint64_t allowed_count_ = 0;
-  bool should_fail_ = false;
-  bool is_running_ = false;
-  bool has_ended_ = false;
-  std::jthread thread_;
 };
 
 /// Compares the receipts of any number of nodes with what a tenant finds.

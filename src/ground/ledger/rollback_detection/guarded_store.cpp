@@ -42,6 +42,8 @@ Result<bool> has_ledger(StoreBackend& backend) {
 Result<StoreContents> inspect_store(const StoreLocation& location, const Credentials* credentials,
                                     bool ignores_damage) {
   ASSIGN_OR_RETURN(const auto backend, location.open_backend({.is_read_only = true}));
+  if (backend->read_record("format").value_or(std::nullopt) == kCatalogStoreFormat)
+    RETURN_IF_ERROR(open_store_format(*backend, {}, /*is_read_only=*/true));
   StoreContents contents;
   ASSIGN_OR_RETURN(const auto history_directories, list_history_directories(*backend));
   contents.has_history = !history_directories.empty();

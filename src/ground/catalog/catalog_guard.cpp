@@ -1,0 +1,295 @@
+#include "ground/catalog/catalog_guard.hpp"
+
+#include <utility>
+
+#include "ground/catalog/session_closer.hpp"
+
+namespace crossflow {
+namespace {
+
+constexpr std::size_t kMaxSightingCount = 10'000;
+
+/// Returns a result with the error `error`, if there is one.
+Result<> to_result(const std::optional<Error>& error) { return error ? tl::make_unexpected(*error) : Result<>(); }
+
+bool is_conflict(const std::optional<Error>& error) { return error && error->code == ErrorCode::Conflict; }
+
+}  // namespace
+
+CatalogGuard::CatalogGuard(const CatalogSettings& settings, TransactionGroup& transactions, StoreSelector& selector,
+                           NodeId node, std::uint64_t seed)
+    : settings_(settings),
+      transactions_(transactions),
+      selector_(selector),
+      node_(node),
+      slots_(settings.locations.size()),
+      recovery_(database_, settings.locations, derive_seed(seed, 0)),
+      random_(derive_seed(seed, 1)) {}
+
+void CatalogGuard::set_known_stores(const KnownStores& known, bool is_urgent, WallTime now) {
+  const std::lock_guard lock(mutex_);
+  if (is_urgent) ++urgent_count_;
+  known_ = known;
+  wall_time_ = now;
+}
+
+KnownStores CatalogGuard::get_announcement() const {
+  const std::lock_guard lock(mutex_);
+  KnownStores announcement = heads_;
+  if (state_ && compared_urgent_count_ == urgent_count_) return announcement;
+  std::erase_if(announcement, [&](const auto& entry) { return !known_.contains(entry.first); });
+  return announcement;
+}
+
+CatalogReport CatalogGuard::get_report() const {
+  const std::lock_guard lock(mutex_);
+  CatalogReport report{.fault = fault_};
+  for (std::size_t index = 0; index < slots_.size(); ++index) {
+    const bool is_open = state_ && !is_conflict(slots_[index].fault);
+    report.stores.push_back({settings_.locations[index].store->get_location(),
+                             is_open ? std::optional(state_->stores[index].identity) : std::nullopt,
+                             slots_[index].fault});
+  }
+  for (const auto& [index, key] : unresolved_files_) report.stores.at(index).unresolved_files.push_back(key);
+  return report;
+}
+
+bool CatalogGuard::is_closed() const {
+  const std::lock_guard lock(mutex_);
+  return fault_ || std::ranges::all_of(slots_, [](const Slot& slot) { return is_conflict(slot.fault); });
+}
+
+void CatalogGuard::record_head(const StoreRow& store, const EntryName& entry) {
+  if (entry.number == 0 || store.may_lack_session(get_session_id(entry.session))) return;
+  const std::lock_guard lock(mutex_);
+  if (heads_.contains(store.identity) &&
+      merge_known_stores(heads_, {{store.identity, {{entry.session, entry.number}}}}))
+    ++version_;
+}
+
+Error CatalogGuard::record_store_error(std::size_t store_index, const Error& error) {
+  selector_.record_error(store_index);
+  if (error.code != ErrorCode::Conflict) return error;
+  set_store_fault(store_index, tl::make_unexpected(error));
+  return {ErrorCode::Unavailable,
+          fmt::format("store {}: {}", settings_.locations[store_index].store->get_location(), error.message)};
+}
+
+Result<> CatalogGuard::get_store_status(std::size_t store_index) const {
+  const std::lock_guard lock(mutex_);
+  if (!is_conflict(slots_[store_index].fault)) return {};
+  return make_error(ErrorCode::Unavailable, "store {}: {}", settings_.locations[store_index].store->get_location(),
+                    slots_[store_index].fault->message);
+}
+
+void CatalogGuard::set_store_fault(std::size_t store_index, const Result<>& result) {
+  const std::lock_guard lock(mutex_);
+  std::optional<Error>& fault = slots_[store_index].fault;
+  // Only a success shows that a store has been repaired.
+  if (!result && is_conflict(fault) && result.error().code != ErrorCode::Conflict) return;
+  if (!result && !is_conflict(fault) && result.error().code == ErrorCode::Conflict) ++closure_count_;
+  fault = result ? std::nullopt : std::optional(result.error());
+  selector_.set_usable(store_index, result && (!state_ || state_->stores[store_index].is_active));
+  ++version_;
+}
+
+auto CatalogGuard::refresh_state() -> Result<StatePointer> {
+  std::unique_lock lock(mutex_);
+  KnownStores known = known_;
+  // `known` lacks the heads from before this node's first link. An unused identity says nothing.
+  for (const auto& [identity, heads] : heads_) {
+    if (!heads.empty()) merge_known_stores(known, {{identity, heads}});
+  }
+  const WallTime now = wall_time_;
+  const std::uint64_t urgent_count = urgent_count_;
+  needs_check_ = false;
+  lock.unlock();
+  Result<CatalogState> state = recovery_.open_catalog(known, now);
+  if (!state && state.error().code == ErrorCode::NotFound && settings_.create_database)
+    state = settings_.create_database().and_then([&] { return recovery_.open_catalog(known, now); });
+  lock.lock();
+  ++version_;
+  compared_urgent_count_ = urgent_count;
+  if (!state) {
+    if (state.error().code == ErrorCode::Conflict && !is_conflict(fault_)) ++closure_count_;
+    state_.reset();
+    fault_ = state.error();
+    return tl::make_unexpected(state.error());
+  }
+  fault_.reset();
+  state_ = std::make_shared<const CatalogState>(*state);
+  KnownStores heads;
+  for (const StoreRow& row : state->stores) heads[row.identity] = std::move(heads_[row.identity]);
+  heads_ = std::move(heads);
+  return state_;
+}
+
+auto CatalogGuard::acquire_state() -> Result<StatePointer> {
+  const auto find_state = [&]() -> std::optional<Result<StatePointer>> {
+    const std::lock_guard lock(mutex_);
+    if (fault_) return tl::make_unexpected(*fault_);
+    if (state_ && compared_urgent_count_ == urgent_count_ && !needs_check_) return state_;
+    return std::nullopt;
+  };
+  std::optional<Result<StatePointer>> state = find_state();
+  if (!state) {
+    const std::lock_guard lock(open_mutex_);
+    state = find_state();
+    if (!state) state = refresh_state();
+  }
+  return state->map_error([](const Error& error) { return Error{ErrorCode::Unavailable, error.message}; });
+}
+
+Result<> CatalogGuard::check_catalog() {
+  const std::lock_guard open_lock(open_mutex_);
+  RETURN_IF_ERROR(refresh_state());
+  ASSIGN_OR_RETURN(
+      const auto rows,
+      database_.read_rows({"SELECT store_id, tenant, file_id FROM files WHERE outcome = 'unresolved' LIMIT 10000"}));
+  const std::lock_guard lock(mutex_);
+  unresolved_files_.clear();
+  for (const SqlRow& row : rows)
+    unresolved_files_.push_back({row[0].get_unsigned(), {row[1].get_text(), row[2].get_text()}});
+  return {};
+}
+
+Result<> CatalogGuard::check_store(std::size_t store_index) {
+  const Result<StatePointer> state = acquire_state();
+  if (!state) return {};  // check_catalog() reports that.
+  Slot& slot = slots_[store_index];
+  std::unique_lock lock(slot.mutex);
+  std::optional<EntryName> latest_entry = slot.latest_entry;
+  lock.unlock();
+  // The mutex is not held, so that the check delays no release.
+  const Result<> result = crossflow::check_store(database_, *settings_.locations[store_index].store,
+                                                 (*state)->stores[store_index], latest_entry);
+  set_store_fault(store_index, result);
+  RETURN_IF_ERROR(result);
+  lock.lock();
+  slot.latest_entry = latest_entry;
+  end_unusable_session(**state, slot);
+  const std::shared_ptr<WriterSession> session = slot.session;
+  const bool has_ended_sessions = slot.has_ended_sessions;
+  lock.unlock();
+  if (session) RETURN_IF_ERROR(ignore_error(ErrorCode::AlreadyExists, session->flush_outcomes()));
+  return has_ended_sessions ? close_ended_sessions(**state, store_index) : Result<>();
+}
+
+Result<> CatalogGuard::verify_store(const CatalogState& state, std::size_t store_index) {
+  const Result<> result = crossflow::check_store(database_, *settings_.locations[store_index].store,
+                                                 state.stores[store_index], slots_[store_index].latest_entry);
+  if (!result && result.error().code == ErrorCode::Conflict) set_store_fault(store_index, result);
+  RETURN_IF_ERROR(get_store_status(store_index));
+  return result;
+}
+
+void CatalogGuard::end_unusable_session(const CatalogState& state, Slot& slot) {
+  const std::shared_ptr<WriterSession>& session = slot.session;
+  if (!session) return;
+  if (!session->is_broken() && !session->is_full() &&
+      get_session_epoch(get_session_id(session->get_name())) >= state.epoch)
+    return;
+  slot.session.reset();
+  slot.has_ended_sessions = true;
+}
+
+Result<std::shared_ptr<WriterSession>> CatalogGuard::acquire_session(const CatalogState& state,
+                                                                     std::size_t store_index) {
+  RETURN_IF_ERROR(get_store_status(store_index));
+  BlobStore& store = *settings_.locations[store_index].store;
+  Slot& slot = slots_[store_index];
+  const std::lock_guard slot_lock(slot.mutex);
+  end_unusable_session(state, slot);
+  if (slot.session) return slot.session;
+  RETURN_IF_ERROR(verify_store(state, store_index));
+  // Each failed opening leaves a session that must be closed.
+  if (std::exchange(slot.has_failed_opening, true)) RETURN_IF_ERROR(store.probe_write_access(1));
+  std::unique_lock lock(mutex_);
+  const auto nonce = static_cast<std::uint32_t>(random_());
+  lock.unlock();
+  auto session = WriterSession::open(transactions_, store, store_index, state.epoch, node_, nonce);
+  if (!session) {
+    slot.has_ended_sessions = true;
+    request_check();
+    const ErrorCode code = session.error().code;
+    if (code != ErrorCode::Conflict && code != ErrorCode::AlreadyExists) return session;
+    return make_error(ErrorCode::Unavailable, "cannot open a session in epoch {}: {}", state.epoch,
+                      session.error().message);
+  }
+  slot.has_failed_opening = false;
+  lock.lock();
+  std::erase_if(own_sessions_, [](const auto& entry) { return entry.second.expired(); });
+  own_sessions_[get_session_id((*session)->get_name())] = *session;
+  return slot.session = std::move(*session);
+}
+
+bool CatalogGuard::is_in_use(const SessionName& session) {
+  const std::lock_guard lock(mutex_);
+  const auto entry = own_sessions_.find(get_session_id(session));
+  const std::shared_ptr<WriterSession> own_session = entry != own_sessions_.end() ? entry->second.lock() : nullptr;
+  return own_session && !own_session->is_broken();
+}
+
+Result<> CatalogGuard::close_ended_sessions(const CatalogState& state, std::size_t store_index) {
+  Slot& slot = slots_[store_index];
+  std::unique_lock lock(slot.mutex);  // No session is being opened.
+  ASSIGN_OR_RETURN(auto rows, database_.read_rows({"SELECT node_id, session_id, nonce FROM sessions"
+                                                   " WHERE store_id = $1 AND state <> 'closed' AND node_id = $2",
+                                                   {store_index, node_}}));
+  slot.has_ended_sessions = rows.size() > (slot.session ? 1 : 0);
+  std::erase_if(rows, [&](const SqlRow& row) { return is_in_use(parse_session_name(row)); });
+  lock.unlock();
+  SessionCloser closer(database_, *settings_.locations[store_index].store, state.stores[store_index], state.epoch);
+  for (const SqlRow& row : rows) {
+    const Result<> result = closer.close_session(parse_session_name(row));
+    if (!result && result.error().code == ErrorCode::Conflict) set_store_fault(store_index, result);
+    RETURN_IF_ERROR(result);
+  }
+  return {};
+}
+
+Result<bool> CatalogGuard::close_stalled_session(const CatalogState& state, const SqlRow& row, Duration delay) {
+  const SessionName session = parse_session_name(row);
+  const std::size_t store_index = row[3].get_unsigned();
+  if (is_in_use(session)) return false;
+  const TimePoint now = settings_.read_clock();
+  std::unique_lock lock(mutex_);
+  if (sighting_times_.size() == kMaxSightingCount) sighting_times_.clear();
+  const TimePoint sighting_time =
+      sighting_times_.try_emplace({get_session_id(session), row[4].get_unsigned()}, now).first->second;
+  if (session.node != node_ && now - sighting_time < delay) return false;
+  // A store that has failed its check may hang.
+  RETURN_IF_ERROR(to_result(slots_.at(store_index).fault).map_error([](const Error& error) {
+    return Error{ErrorCode::Unavailable, error.message};
+  }));
+  lock.unlock();
+  BlobStore& store = *settings_.locations[store_index].store;
+  std::optional<EntryName> latest_entry;
+  const Result<> result =
+      crossflow::check_store(database_, store, state.stores[store_index], latest_entry).and_then([&] {
+        return SessionCloser(database_, store, state.stores[store_index], state.epoch).close_session(session);
+      });
+  if (result) return true;
+  request_check();
+  return tl::make_unexpected(record_store_error(store_index, result.error()));
+}
+
+Result<std::vector<std::string>> CatalogGuard::adopt_stores(std::optional<std::size_t> store_index, bool may_create) {
+  std::unique_lock open_lock(open_mutex_);
+  std::unique_lock lock(mutex_);
+  KnownStores known = known_;
+  merge_known_stores(known, heads_);
+  const WallTime now = wall_time_;
+  lock.unlock();
+  ASSIGN_OR_RETURN(const auto indices, recovery_.adopt_stores(store_index, may_create, known, now));
+  RETURN_IF_ERROR(refresh_state());
+  open_lock.unlock();
+  std::vector<std::string> locations;
+  for (const std::size_t index : indices) {
+    RETURN_IF_ERROR(check_store(index));
+    locations.push_back(settings_.locations[index].store->get_location());
+  }
+  return locations;
+}
+
+}  // namespace crossflow

@@ -1,0 +1,130 @@
+// One process's view of whether the catalog and each store may be used, and its sessions in those stores.
+#pragma once
+
+#include "ground/catalog/recovery.hpp"
+#include "ground/catalog/session.hpp"
+#include "ground/catalog/store_selector.hpp"
+
+namespace crossflow {
+
+struct CatalogSettings {
+  std::shared_ptr<Database> database;
+  std::vector<CatalogLocation> locations;  ///< At least one.
+  /// Optional. Creates the database if it is absent, which a transaction reports as NotFound.
+  std::function<Result<>()> create_database;
+  /// Monotonic. No invariant depends on it.
+  Clock read_clock = TimePoint::clock::now;
+  /// Another node's session is closed once it has blocked a file for this long.
+  Duration takeover_delay = 1s;
+};
+
+struct CatalogReport {
+  struct Store {
+    std::string location;
+    std::optional<StoreIdentity> identity;  ///< Set while the store is open.
+    std::optional<Error> fault;
+    std::vector<FileKey> unresolved_files;
+  };
+
+  /// It stops all stores. For both kinds of fault, Conflict means that a repair or an adoption is needed.
+  std::optional<Error> fault;
+  std::vector<Store> stores;
+};
+
+/// Thread-safe. It opens the catalog on demand, and a fault lasts until a check succeeds.
+class CatalogGuard {
+ public:
+  using StatePointer = std::shared_ptr<const CatalogState>;
+
+  /// The referenced objects must outlive the guard.
+  CatalogGuard(const CatalogSettings& settings, TransactionGroup& transactions, StoreSelector& selector, NodeId node,
+               std::uint64_t seed);
+
+  // These do not block.
+
+  /// With `is_urgent`, the next call compares the catalog with `known` first; otherwise check_catalog() does.
+  void set_known_stores(const KnownStores& known, bool is_urgent, WallTime now);
+  /// Returns the identities and this node's heads, once the catalog has passed the last urgent comparison.
+  [[nodiscard]] KnownStores get_announcement() const;
+  [[nodiscard]] CatalogReport get_report() const;
+  /// True while no store can be used.
+  [[nodiscard]] bool is_closed() const;
+  /// Increases whenever one of the three results above may have changed.
+  [[nodiscard]] std::uint64_t get_version() const { return version_; }
+  /// As DeliveryStore::get_closure_count().
+  [[nodiscard]] std::uint64_t get_closure_count() const { return closure_count_; }
+  /// Adds an entry that is behind a receipt to the announcement.
+  void record_head(const StoreRow& store, const EntryName& entry);
+  /// Makes the next call check the catalog.
+  void request_check() { needs_check_ = true; }
+  /// Closes the store if `error` is a Conflict. Returns the error for the caller of DeliveryStore.
+  Error record_store_error(std::size_t store_index, const Error& error);
+  /// Fails while the store is wrong or incomplete.
+  [[nodiscard]] Result<> get_store_status(std::size_t store_index) const;
+
+  // Call these two every few seconds. Each store has its own call, because it may hang.
+
+  /// Recovers the catalog if necessary.
+  Result<> check_catalog();
+  /// Also closes this node's earlier sessions in the store.
+  Result<> check_store(std::size_t store_index);
+  /// As Recovery::adopt_stores(), but returns locations.
+  Result<std::vector<std::string>> adopt_stores(std::optional<std::size_t> store_index, bool may_create);
+
+  /// These fail with Unavailable during a fault.
+  Result<StatePointer> acquire_state();
+  Result<std::shared_ptr<WriterSession>> acquire_session(const CatalogState& state, std::size_t store_index);
+  /// Closes the session if its claim has been seen for `delay`, or if it is an ended one of this node. Returns whether
+  /// it has. `row` holds the session's node_id, session_id, nonce and store_id, and the claim's number.
+  Result<bool> close_stalled_session(const CatalogState& state, const SqlRow& row, Duration delay);
+
+ private:
+  struct Slot {
+    std::mutex mutex;  // Held during I/O. Guards the members below, but for the last one.
+    std::shared_ptr<WriterSession> session;
+    std::optional<EntryName> latest_entry;
+    bool has_ended_sessions = true;
+    bool has_failed_opening = false;
+    std::optional<Error> fault;  // Guarded by mutex_.
+  };
+
+  /// Requires open_mutex_.
+  Result<StatePointer> refresh_state();
+  /// These require the slot's mutex.
+  Result<> verify_store(const CatalogState& state, std::size_t store_index);
+  void end_unusable_session(const CatalogState& state, Slot& slot);
+
+  Result<> close_ended_sessions(const CatalogState& state, std::size_t store_index);
+  /// Returns whether a call of this process may still use the session.
+  [[nodiscard]] bool is_in_use(const SessionName& session);
+  void set_store_fault(std::size_t store_index, const Result<>& result);
+
+  const CatalogSettings& settings_;
+  Database& database_ = *settings_.database;
+  TransactionGroup& transactions_;
+  StoreSelector& selector_;
+  const NodeId node_;
+  std::vector<Slot> slots_;
+  std::atomic<std::uint64_t> version_ = 0;
+  std::atomic<std::uint64_t> closure_count_ = 0;
+  std::atomic<bool> needs_check_ = false;
+
+  std::mutex open_mutex_;  // Held during I/O, and before mutex_.
+  Recovery recovery_;
+
+  mutable std::mutex mutex_;  // Guards the members below.
+  Random random_;
+  KnownStores known_;
+  WallTime wall_time_;
+  std::uint64_t urgent_count_ = 1;
+  std::uint64_t compared_urgent_count_ = 0;
+  StatePointer state_;  // Null unless the catalog is open.
+  std::optional<Error> fault_;
+  KnownStores heads_;
+  std::vector<std::pair<std::size_t, FileKey>> unresolved_files_;       // With the index of the store.
+  std::map<std::uint64_t, std::weak_ptr<WriterSession>> own_sessions_;  // By ID.
+  /// When a claim was first seen, by session ID and claim number.
+  std::map<std::pair<std::uint64_t, std::uint64_t>, TimePoint> sighting_times_;
+};
+
+}  // namespace crossflow

@@ -1,0 +1,51 @@
+#include "ground/catalog/catalog_state.hpp"
+
+#include "ground/catalog/journal.hpp"
+#include "ground/database/schema.hpp"
+
+namespace crossflow {
+
+bool StoreRow::may_lack_session(std::uint64_t session_id) const {
+  return get_session_epoch(session_id) < adoption_epoch;
+}
+
+Result<CatalogState> read_catalog_state(Database& database) {
+  ASSIGN_OR_RETURN(
+      const StatementResults results,
+      database.run_read(
+          {{"SELECT epoch, claim_number, incarnation = get_incarnation(), is_recovered FROM catalog_state"},
+           {"SELECT store_id, generation, creation_time_ms, identity_id, lineage_id, location, state = 'active',"
+            " adoption_epoch, recorded_epoch, imported_epoch FROM stores ORDER BY store_id"}}));
+  if (results[0].rows.empty()) return make_error(ErrorCode::Corrupt, "the table catalog_state is empty");
+  const SqlRow& columns = results[0].rows[0];
+  CatalogState state{columns[0].get_unsigned(), columns[1].get_unsigned(), columns[2].get_integer() != 0,
+                     columns[3].get_integer() != 0};
+  for (const SqlRow& row : results[1].rows) {
+    const auto index = static_cast<std::uint32_t>(state.stores.size());
+    if (row[0].get_unsigned() != index) return make_error(ErrorCode::Corrupt, "the table stores lacks store {}", index);
+    state.stores.push_back({{index, kMaxStoreCount, row[1].get_unsigned(), row[2].get_unsigned(), row[3].get_unsigned(),
+                             row[4].get_unsigned()},
+                            row[5].get_text(),
+                            row[6].get_integer() != 0,
+                            row[7].get_unsigned(),
+                            row[8].get_unsigned(),
+                            row[9].get_unsigned()});
+  }
+  return state;
+}
+
+Statement make_epoch_assertion(std::uint64_t epoch) {
+  return make_assertion("SELECT epoch = $1 AND incarnation = get_incarnation() FROM catalog_state", {epoch});
+}
+
+Statement make_store_update(const StoreRow& store) {
+  const StoreIdentity& identity = store.identity;
+  return {
+      "INSERT INTO stores VALUES ($1, $2, 'active', $3, $4, $5, $6, $7, $8, 0) ON CONFLICT (store_id) DO UPDATE SET"
+      " location = $2, generation = $3, creation_time_ms = $4, identity_id = $5, lineage_id = $6, adoption_epoch = $7,"
+      " recorded_epoch = $8",
+      {identity.index, store.location, identity.generation, identity.creation_time_ms, identity.id, identity.lineage_id,
+       store.adoption_epoch, store.recorded_epoch}};
+}
+
+}  // namespace crossflow

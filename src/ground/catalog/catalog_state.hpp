@@ -1,0 +1,39 @@
+// The catalog's epoch and its list of stores.
+#pragma once
+
+#include "base/naming/known_stores.hpp"
+#include "ground/database/database.hpp"
+
+namespace crossflow {
+
+/// Every identity has this count, so that the list of stores can grow without making the others competitors.
+inline constexpr std::uint32_t kMaxStoreCount = kMaxKnownStoreCount;
+
+/// The columns of the table `stores` have the descriptions.
+struct StoreRow {
+  StoreIdentity identity;
+  std::string location;
+  bool is_active = true;
+  std::uint64_t adoption_epoch = 0;
+  std::uint64_t recorded_epoch = 0;
+  std::uint64_t imported_epoch = 0;
+
+  /// An operator has adopted the store since this session, so it may lack the session's entries and content.
+  [[nodiscard]] bool may_lack_session(std::uint64_t session_id) const;
+};
+
+struct CatalogState {
+  std::uint64_t epoch = 0;
+  std::uint64_t claim_number = 0;
+  bool has_same_incarnation = false;  ///< Otherwise the database may have lost transactions since the epoch began.
+  bool is_recovered = false;
+  std::vector<StoreRow> stores;  ///< By index.
+};
+
+Result<CatalogState> read_catalog_state(Database& database);
+/// Returns a statement that fails its transaction with Conflict unless `epoch` is current, in its own incarnation.
+Statement make_epoch_assertion(std::uint64_t epoch);
+/// Returns a statement that inserts `store`, or replaces its row.
+Statement make_store_update(const StoreRow& store);
+
+}  // namespace crossflow

@@ -1,0 +1,466 @@
+#include "ground/catalog/catalog_store.hpp"
+
+#include <tuple>
+
+#include "base/core/field_parser.hpp"
+#include "ground/catalog/session_closer.hpp"
+
+namespace crossflow {
+namespace {
+
+/// An offer is repeated after a takeover, a revocation, the end of its session or the error of a store.
+constexpr int kMaxOfferCount = 5;
+/// A collector leaves a claim alone for this many takeover delays, because no file waits for it.
+constexpr int kCollectionDelayFactor = 60;
+/// After an adoption, a larger file counts as intact if it has its size.
+constexpr std::uint64_t kMaxHashedReleaseBytes = 1 << 30;
+
+/// The columns that follow kFileColumns are the arguments of parse_session_name(), and the entry's number.
+Statement make_file_query(const FileKey& key) {
+  static const std::string kQuery = fmt::format(
+      "SELECT {}, node_id, files.session_id, nonce, entry_number FROM {} LEFT JOIN sessions"
+      " ON sessions.session_id = files.session_id WHERE tenant = $1 AND file_id = $2 AND outcome <> 'lost'",
+      kFileColumns, kFileTables);
+  return {kQuery, {key.tenant, key.file_id}};
+}
+
+/// Its row is the argument of CatalogGuard::close_stalled_session().
+Statement make_pinned_claim_query(const FileKey& key) {
+  return {
+      "SELECT node_id, session_id, nonce, store_id, claims.claim_number FROM claims JOIN sessions USING (session_id)"
+      " WHERE tenant = $1 AND file_id = $2 AND claims.state = 'pinned'",
+      {key.tenant, key.file_id}};
+}
+
+Offer make_release_offer(const DeliveryKey& key, ReleaseInfo release, Blob blob) {
+  release.accept_time = parse_stored_time(encode_stored_time(release.accept_time));
+  release.release_time = parse_stored_time(encode_stored_time(release.release_time));
+  return {.proposal = {{key, std::move(release)}}, .blob = std::move(blob)};
+}
+
+Result<> validate_staged_file(const StagedFile& file) {
+  if (file.has_valid_layout()) return validate_file_key(file.key.file);
+  return make_error(ErrorCode::InvalidArgument, "size {} and segment_bytes {} do not give 1 to {} segments", file.size,
+                    file.segment_bytes, kMaxStoredSegmentCount);
+}
+
+Result<std::vector<std::string>> read_names(Database& database, Statement statement) {
+  ASSIGN_OR_RETURN(const auto rows, database.read_rows(std::move(statement)));
+  std::vector<std::string> names;
+  for (const SqlRow& row : rows) names.push_back(row[0].get_text());
+  return names;
+}
+
+}  // namespace
+
+CatalogStore::CatalogStore(CatalogSettings catalog_settings, const DeliveryStoreSettings& settings, NodeId node)
+    : catalog_settings_(std::move(catalog_settings)),
+      content_handler_(*settings.content_handler),
+      selector_(catalog_settings_.locations.size(), catalog_settings_.read_clock, derive_seed(settings.seed, 2)),
+      guard_(catalog_settings_, transactions_, selector_, node, derive_seed(settings.seed, 3)),
+      uploads_(database_, transactions_, catalog_settings_.locations, selector_, settings,
+               catalog_settings_.read_clock) {}
+
+std::vector<Result<LedgerRecord>> CatalogStore::release_files(std::span<const WholeFile> files) {
+  BatchResults checks(files.size());
+  std::vector<Offer> offers;
+  checks.apply_step([&](std::size_t index) -> Result<> {
+    const WholeFile& file = files[index];
+    Offer offer = make_release_offer(file.key, file.release, {.content = file.content});
+    RETURN_IF_ERROR(validate_record(offer.proposal.record));
+    RETURN_IF_ERROR(content_handler_.validate_size(file.content, file.release.size));
+    offers.push_back(std::move(offer));
+    return {};
+  });
+  std::vector<Result<LedgerRecord>> records = decide_offers(offers, std::nullopt);
+  std::vector<Result<LedgerRecord>> outcomes;
+  for (std::size_t index = 0, record_index = 0; index < files.size(); ++index)
+    outcomes.push_back(checks[index].and_then([&] { return std::move(records[record_index++]); }));
+  return outcomes;
+}
+
+std::vector<Result<LedgerRecord>> CatalogStore::decide_offers(std::span<Offer> offers,
+                                                              std::optional<std::size_t> store_index) {
+  std::vector<Result<LedgerRecord>> records(
+      offers.size(), make_error(ErrorCode::Unavailable, "other nodes keep claiming the file ID"));
+  const auto get_record = [&](const Offer* offer) -> Result<LedgerRecord>& { return records[offer - offers.data()]; };
+  std::vector<Offer*> pending;
+  for (Offer& offer : offers) pending.push_back(&offer);
+  const auto fail_offers = [&](std::span<Offer* const> failed, const Error& error) {
+    for (const Offer* offer : failed) get_record(offer) = tl::make_unexpected(error);
+  };
+  StoreIndices excluded;
+  for (int count = 0; count < kMaxOfferCount && !pending.empty(); ++count) {
+    const auto state = guard_.acquire_state();
+    if (!state) return fail_offers(pending, state.error()), records;
+    const std::optional<std::size_t> index = store_index ? store_index : selector_.choose_store(excluded);
+    if (!index || excluded.contains(*index)) break;
+    if (const Result<> result = submit_offers(**state, *index, pending); !result) {
+      fail_offers(pending, result.error());
+      if (result.error().code != ErrorCode::Unavailable || count > 0) excluded.insert(*index);
+      continue;
+    }
+    std::vector<Offer*> losers;
+    Statements queries;
+    for (Offer* offer : std::exchange(pending, {})) {
+      const LedgerRecord& record = offer->proposal.record;
+      if (offer->state == Offer::State::Won) {
+        get_record(offer) = record;
+      } else if (offer->state == Offer::State::Failed) {
+        get_record(offer) = tl::make_unexpected(offer->error);
+        if (offer->is_store_error) excluded.insert(*index);
+        if (offer->is_store_error || offer->error.code == ErrorCode::Unavailable) pending.push_back(offer);
+      } else {
+        losers.push_back(offer);
+        queries.insert(queries.end(), {make_file_query(record.key.file),
+                                       make_pinned_claim_query(record.key.file),
+                                       {"SELECT 1 FROM cancelled_products WHERE tenant = $1 AND product = $2",
+                                        {record.key.file.tenant, get_product_id(record)}}});
+      }
+    }
+    if (losers.empty()) continue;
+    const Result<StatementResults> results = database_.run_read(queries);
+    if (!results) fail_offers(losers, results.error());
+    for (std::size_t position = 0; results && position < losers.size(); ++position) {
+      const auto record = explain_loss(**state, *losers[position], std::span(*results).subspan(3 * position, 3));
+      if (record && !*record) pending.push_back(losers[position]);
+      if (!record || *record) get_record(losers[position]) = record.map([](const auto& winner) { return *winner; });
+    }
+  }
+  return records;
+}
+
+Result<> CatalogStore::submit_offers(const CatalogState& state, std::size_t store_index,
+                                     std::span<Offer* const> offers) {
+  std::uint64_t byte_count = 0;
+  for (const Offer* offer : offers) {
+    if (offer->proposal.record.release && !offer->blob.upload) byte_count += offer->proposal.record.release->size;
+  }
+  return selector_.measure_write(store_index, byte_count, offers.size(), [&]() -> Result<> {
+    const auto session = guard_.acquire_session(state, store_index);
+    if (!session) return tl::make_unexpected(guard_.record_store_error(store_index, session.error()));
+    (*session)->decide_offers(offers);
+    guard_.record_head(state.stores[store_index], {(*session)->get_name(), (*session)->get_head()});
+    if ((*session)->is_broken()) guard_.request_check();
+    if (std::ranges::any_of(
+            offers, [](const Offer* offer) { return offer->state == Offer::State::Failed && offer->is_store_error; }))
+      selector_.record_error(store_index);
+    return {};
+  });
+}
+
+Result<std::optional<LedgerRecord>> CatalogStore::explain_loss(const CatalogState& state, Offer& offer,
+                                                               std::span<const StatementResult> results) {
+  const DeliveryKey key = offer.proposal.record.key;
+  if (!results[0].rows.empty()) return confirm_record(state, key, results[0].rows[0]);
+  if (!results[1].rows.empty()) {
+    ASSIGN_OR_RETURN(const bool is_closed,
+                     guard_.close_stalled_session(state, results[1].rows[0], catalog_settings_.takeover_delay));
+    if (!is_closed)
+      return make_error(ErrorCode::Unavailable, "another call is publishing {}/{}", key.file.tenant, key.file.file_id);
+  }
+  if (!results[2].rows.empty()) offer = {.proposal = {{key}}};
+  return std::nullopt;
+}
+
+Result<FileRow> CatalogStore::parse_row(const SqlRow& row) const {
+  ASSIGN_OR_RETURN(FileRow file, parse_file_row(row));
+  LedgerRecord& record = file.record;
+  if (record.store_index >= get_content_store_count())
+    return make_error(ErrorCode::Corrupt, "{} is in the unknown store {}", record.key.file.file_id, record.store_index);
+  if (record.release)
+    record.path =
+        get_blob_store(record.store_index).get_release_path({record.key.file, record.attempt_id}, record.release->name);
+  return file;
+}
+
+Result<LedgerRecord> CatalogStore::confirm_record(const CatalogState& state, const DeliveryKey& key,
+                                                  const SqlRow& row) {
+  ASSIGN_OR_RETURN(FileRow file, parse_row(row));
+  LedgerRecord& record = file.record;
+  const StoreRow& store = state.stores[record.store_index];
+  const EntryName entry{parse_session_name(std::span(row).subspan(kFileColumnCount)),
+                        row[kFileColumnCount + 3].get_unsigned()};
+  const bool is_confirmed = file.outcome == FileOutcome::Release && entry.number == 0;
+  if (file.outcome == FileOutcome::Cancel || is_confirmed) return guard_.record_head(store, entry), record;
+  RETURN_IF_ERROR(guard_.get_store_status(record.store_index));
+  if (file.outcome == FileOutcome::Release && !store.may_lack_session(get_session_id(entry.session))) {
+    // A store that was restored without this entry lacks the file too.
+    const Result<> result = check_entry(get_blob_store(record.store_index), entry.session, entry.number);
+    if (!result) return tl::make_unexpected(guard_.record_store_error(record.store_index, result.error()));
+    guard_.record_head(store, entry);
+    return record;
+  }
+  ASSIGN_OR_RETURN(const bool is_intact, has_intact_release(record));
+  if (is_intact && file.outcome == FileOutcome::Unresolved)
+    RETURN_IF_ERROR(ignore_error(ErrorCode::Conflict, resolve_publication(key.file, /*was_published=*/true)));
+  record.lacks_publication = !is_intact;
+  // A cancellation by an operator has no manifest hash.
+  if (is_intact || (!may_be_same_file(record.key, key) && key.manifest_hash != Digest{})) return record;
+  RETURN_IF_ERROR(transactions_.run_write(
+      {{"UPDATE files SET outcome = 'unresolved' WHERE tenant = $1 AND file_id = $2 AND outcome <> 'lost'"
+        " AND outcome = 'release' AND session_id = $3 AND entry_number <> 0",
+        {key.file.tenant, key.file.file_id, get_session_id(entry.session)}}}));
+  return make_error(ErrorCode::Conflict, "{} is absent or damaged, and nothing shows whether its tenant has had it",
+                    get_location(record));
+}
+
+Result<bool> CatalogStore::has_intact_release(const LedgerRecord& record) {
+  const ReleaseInfo& release = record.release.value();
+  const Result<bool> is_intact =
+      open_release(record).and_then([&](const std::unique_ptr<File>& content) -> Result<bool> {
+        ASSIGN_OR_RETURN(const std::uint64_t size, content->get_size());
+        if (size != release.size || size > kMaxHashedReleaseBytes) return size == release.size;
+        return content_handler_.verify_range(*content, {.size = size, .sha256 = release.sha256});
+      });
+  if (!is_intact && (is_intact.error().code == ErrorCode::NotFound || is_intact.error().code == ErrorCode::Corrupt))
+    return false;
+  return is_intact;
+}
+
+Result<DeliveryStatus> CatalogStore::write_segment(const StagedFile& file, std::uint32_t index, const Digest& hash,
+                                                   ContentPieces content, WallTime now) {
+  RETURN_IF_ERROR(validate_staged_file(file));
+  if (index >= file.get_segment_count())
+    return make_error(ErrorCode::InvalidArgument, "segment index {} is not below {}", index, file.get_segment_count());
+  RETURN_IF_ERROR(content_handler_.validate_size(content, file.get_segment_size(index)));
+  RETURN_IF_ERROR(guard_.acquire_state());
+  ASSIGN_OR_RETURN(const bool is_incomplete, uploads_.write_segment(file, index, hash, content, now));
+  return is_incomplete ? DeliveryStatus() : get_status(file.key, now);
+}
+
+Result<DeliveryStatus> CatalogStore::write_manifest(const StagedFile& file, ByteView manifest, WallTime now) {
+  RETURN_IF_ERROR(validate_staged_file(file));
+  RETURN_IF_ERROR(guard_.acquire_state());
+  ASSIGN_OR_RETURN(const bool is_stored, uploads_.write_manifest(file, manifest, now));
+  return is_stored ? DeliveryStatus{.has_manifest = true} : get_status(file.key, now);
+}
+
+Result<DeliveryStatus> CatalogStore::commit_file(const StagedFile& file, std::span<const Digest> segment_hashes,
+                                                 const ReleaseInfo& release, WallTime now) {
+  RETURN_IF_ERROR(validate_staged_file(file));
+  RETURN_IF_ERROR(validate_record({file.key, release}));
+  if (segment_hashes.size() != file.get_segment_count() || release.size != file.size) {
+    return make_error(ErrorCode::InvalidArgument, "the manifest has {} segments and {} bytes, expected {} and {}",
+                      segment_hashes.size(), release.size, file.get_segment_count(), file.size);
+  }
+  RETURN_IF_ERROR(guard_.acquire_state());
+  return commit_locks_.run_exclusively(file.key, [&]() -> Result<DeliveryStatus> {
+    const auto upload = uploads_.verify_upload(file, segment_hashes, release, now);
+    Result<> result = upload.map([](const auto&) {});
+    if (upload && *upload && (*upload)->verified_change_time) {
+      const UploadRow& row = (*upload)->row;
+      Offer offer =
+          make_release_offer(file.get_ledger_key(), release,
+                             {.upload = row.upload.attempt, .verified_change_time = *(*upload)->verified_change_time});
+      Result<LedgerRecord> record = std::move(decide_offers({&offer, 1}, row.store_index)[0]);
+      if (record) {
+        std::ignore = uploads_.remove_decided_uploads(file.key.file);  // A collector repeats this.
+        return DeliveryStatus{.record = std::move(*record)};
+      }
+      if (!guard_.get_store_status(row.store_index) || offer.is_store_error)
+        uploads_.record_store_error(file.key, row.store_index);
+      // A write or a link since the read-back only calls for another one.
+      if (record.error().code != ErrorCode::Corrupt) result = tl::make_unexpected(record.error());
+    }
+    // Another node's commit can be the cause of an error.
+    Result<DeliveryStatus> status = get_status(file.key, now);
+    if (status && status->record) return status;
+    RETURN_IF_ERROR(result);
+    if (status) status->is_reading_back = upload->has_value();
+    return status;
+  });
+}
+
+Result<DeliveryStatus> CatalogStore::get_status(const DeliveryKey& key, WallTime now) {
+  RETURN_IF_ERROR(validate_file_key(key.file));
+  ASSIGN_OR_RETURN(const auto state, guard_.acquire_state());
+  Statements queries{make_file_query(key.file), make_pinned_claim_query(key.file)};
+  Uploads::add_progress_queries(key, queries);
+  ASSIGN_OR_RETURN(StatementResults results, database_.run_read(queries));
+  if (results[0].rows.empty() && !results[1].rows.empty()) {
+    ASSIGN_OR_RETURN(const bool is_closed,
+                     guard_.close_stalled_session(*state, results[1].rows[0], catalog_settings_.takeover_delay));
+    if (is_closed) {
+      ASSIGN_OR_RETURN(results, database_.run_read(queries));
+    }
+  }
+  if (results[0].rows.empty()) return uploads_.parse_progress(key, std::span(results).subspan(2), now);
+  ASSIGN_OR_RETURN(LedgerRecord record, confirm_record(*state, key, results[0].rows[0]));
+  if (!results[2].rows.empty()) std::ignore = uploads_.remove_decided_uploads(key.file);
+  return DeliveryStatus{.record = std::move(record)};
+}
+
+Result<LedgerRecord> CatalogStore::cancel_file(const DeliveryKey& key) {
+  RETURN_IF_ERROR(validate_file_key(key.file));
+  Offer offer{.proposal = {{key}}};
+  ASSIGN_OR_RETURN(LedgerRecord record, std::move(decide_offers({&offer, 1}, std::nullopt)[0]));
+  std::ignore = uploads_.remove_decided_uploads(key.file);
+  return record;
+}
+
+Result<> CatalogStore::cancel_product(const FileKey& product) {
+  RETURN_IF_ERROR(validate_file_key(product));
+  Offer offer{.proposal = {.record = {{product}}, .is_product = true}};
+  RETURN_IF_ERROR(decide_offers({&offer, 1}, std::nullopt)[0]);
+  // No file of the product gets a claim any more. A recovery cannot tell whether an earlier claim has won, so each of
+  // those needs a later one. While the catalog recovers, it can lack them.
+  ASSIGN_OR_RETURN(
+      const StatementResults results,
+      database_.run_read({{"SELECT 1 FROM catalog_state WHERE is_recovered = 1 AND incarnation = get_incarnation()"},
+                          {"SELECT DISTINCT file_id FROM claims WHERE tenant = $1 AND product = $2",
+                           {product.tenant, product.file_id}}}));
+  if (results[0].rows.empty()) return make_error(ErrorCode::Unavailable, "the catalog is recovering");
+  for (const SqlRow& row : results[1].rows) RETURN_IF_ERROR(cancel_file({{product.tenant, row[0].get_text()}}));
+  return {};
+}
+
+Result<> CatalogStore::discard_upload(const DeliveryKey& upload_key) {
+  RETURN_IF_ERROR(validate_file_key(upload_key.file));
+  RETURN_IF_ERROR(guard_.acquire_state());
+  return uploads_.discard_upload(upload_key);
+}
+
+Result<std::size_t> CatalogStore::collect_staging(WallTime now) {
+  ASSIGN_OR_RETURN(const auto state, guard_.acquire_state());
+  const CatalogReport report = guard_.get_report();
+  std::size_t count = 0;
+  BatchResults results(report.stores.size());
+  results.apply_step([&](std::size_t index) -> Result<> {
+    if (report.stores[index].fault) return {};  // It may hang, and its check reports it.
+    return collect_store(*state, index, now).map([&](std::size_t store_count) { count += store_count; });
+  });
+  return results.get_first_failure().map([&] { return count; });
+}
+
+Result<std::size_t> CatalogStore::collect_store(const CatalogState& state, std::size_t store_index, WallTime now) {
+  BlobStore& store = get_blob_store(store_index);
+  // Nothing may be removed from another fleet's store.
+  std::optional<EntryName> latest_entry;
+  if (const Result<> result = check_store(database_, store, state.stores[store_index], latest_entry); !result)
+    return tl::make_unexpected(guard_.record_store_error(store_index, result.error()));
+  ASSIGN_OR_RETURN(const auto claims,
+                   database_.read_rows({"SELECT node_id, session_id, nonce, store_id, MIN(claims.claim_number)"
+                                        " FROM claims JOIN sessions USING (session_id) WHERE store_id = $1"
+                                        " GROUP BY node_id, session_id, nonce, store_id",
+                                        {store_index}}));
+  for (const SqlRow& row : claims)
+    RETURN_IF_ERROR(
+        guard_.close_stalled_session(state, row, kCollectionDelayFactor * catalog_settings_.takeover_delay));
+  // A writer can stage a blob after the closure of its session, and a lost transaction can have had its claim.
+  ASSIGN_OR_RETURN(const auto blobs, store.list_blobs());
+  std::map<std::uint64_t, bool> is_closed;  // By session ID.
+  std::size_t count = 0;
+  for (const Attempt& blob : blobs) {
+    std::string_view fields = std::string_view(blob.id).substr(1);
+    std::uint64_t session_id = 0;
+    if (!take_number(fields, '-', session_id)) continue;
+    if (!is_closed.contains(session_id)) {
+      ASSIGN_OR_RETURN(
+          const auto rows,
+          database_.read_rows({"SELECT 1 FROM sessions WHERE session_id = $1 AND state = 'closed'", {session_id}}));
+      is_closed[session_id] = !rows.empty();
+    }
+    if (!is_closed[session_id]) continue;
+    RETURN_IF_ERROR(store.remove_blob(blob));
+    ++count;
+  }
+  ASSIGN_OR_RETURN(const auto names, store.list_entries(std::string(kTemporaryArea)));
+  for (const std::string& name : names)
+    RETURN_IF_ERROR(store.remove_record(fmt::format("{}/{}", kTemporaryArea, name)));
+  return uploads_.collect_uploads(store_index, now).map([&](std::size_t upload_count) { return count + upload_count; });
+}
+
+std::vector<FileKey> CatalogStore::list_unresolved_files() {
+  std::vector<FileKey> keys;
+  for (const CatalogReport::Store& store : guard_.get_report().stores)
+    keys.insert(keys.end(), store.unresolved_files.begin(), store.unresolved_files.end());
+  return keys;
+}
+
+Result<> CatalogStore::resolve_publication(const FileKey& key, std::optional<bool> was_published) {
+  RETURN_IF_ERROR(validate_file_key(key));
+  ASSIGN_OR_RETURN(const auto state, guard_.acquire_state());
+  if (was_published) {
+    ASSIGN_OR_RETURN(const StatementResults results,
+                     transactions_.run_write({{"UPDATE files SET outcome = $3, entry_number = 0 WHERE tenant = $1"
+                                               " AND file_id = $2 AND outcome <> 'lost' AND outcome = 'unresolved'",
+                                               {key.tenant, key.file_id, *was_published ? "release" : "lost"}},
+                                              make_late_release_insertion(key)}));
+    if (results[0].changed_row_count == 0)
+      return make_error(ErrorCode::Conflict, "{}/{} has no unresolved publication", key.tenant, key.file_id);
+  }
+  return guard_.check_catalog();
+}
+
+bool CatalogStore::is_remote(std::size_t /*store_index*/) const {
+  return std::ranges::any_of(catalog_settings_.locations,
+                             [](const auto& location) { return location.store->is_remote(); });
+}
+
+Result<> CatalogStore::probe_write_access(std::size_t /*store_index*/, std::uint64_t byte_count) {
+  ASSIGN_OR_RETURN(const auto state, guard_.acquire_state());
+  if (const auto results = transactions_.run_write(
+          {make_epoch_assertion(state->epoch), {"UPDATE catalog_state SET claim_number = claim_number + 1"}});
+      !results) {
+    guard_.request_check();
+    return make_error(results.error().code == ErrorCode::Conflict ? ErrorCode::Unavailable : results.error().code, "{}",
+                      results.error().message);
+  }
+  Result<> result;
+  StoreIndices excluded;
+  while (const std::optional<std::size_t> index = selector_.choose_store(excluded)) {
+    result = probe_store(*index, byte_count);
+    if (result) break;
+    excluded.insert(*index);
+  }
+  return result;
+}
+
+Result<> CatalogStore::probe_store(std::size_t store_index, std::uint64_t byte_count) {
+  RETURN_IF_ERROR(guard_.get_store_status(store_index));
+  BlobStore& store = get_blob_store(store_index);
+  Result<> result = store.probe_write_access(byte_count);
+  // An upload has all its blocks. A store that counted as full would stop it, and with it the only way to free space.
+  if (!result && result.error().code == ErrorCode::NoSpace && !store.is_remote() &&
+      uploads_.has_upload(store_index) == true)
+    return store.probe_write_access(1);
+  return result;
+}
+
+Result<std::vector<std::string>> CatalogStore::list_tenants() {
+  return read_names(database_, {"SELECT tenant FROM tenants ORDER BY tenant"});
+}
+
+Result<std::vector<std::string>> CatalogStore::list_file_ids(const std::string& tenant) {
+  RETURN_IF_ERROR(validate_tenant_name(tenant));
+  return read_names(database_,
+                    {"SELECT file_id FROM files WHERE tenant = $1 AND outcome <> 'lost' ORDER BY file_id", {tenant}});
+}
+
+Result<std::optional<LedgerRecord>> CatalogStore::read_record(const FileKey& key) {
+  RETURN_IF_ERROR(validate_file_key(key));
+  ASSIGN_OR_RETURN(const auto rows, database_.read_rows(make_file_query(key)));
+  if (rows.empty()) return std::nullopt;
+  return parse_row(rows[0]).map([](FileRow file) { return std::optional(std::move(file.record)); });
+}
+
+Result<bool> CatalogStore::is_published(const LedgerRecord& record) {
+  ASSIGN_OR_RETURN(const auto rows, database_.read_rows(make_file_query(record.key.file)));
+  if (rows.empty()) return false;
+  return parse_row(rows[0]).map([](const FileRow& file) { return file.outcome == FileOutcome::Release; });
+}
+
+Result<std::unique_ptr<File>> CatalogStore::open_release(const LedgerRecord& record) {
+  return get_blob_store(record.store_index).open_release(record.path);
+}
+
+Result<> CatalogStore::remove_release(const LedgerRecord& record) {
+  return get_blob_store(record.store_index).remove_release({record.key.file, record.attempt_id});
+}
+
+std::string CatalogStore::get_location(const LedgerRecord& record) const {
+  return get_blob_store(record.store_index).get_location() + "/" + record.path;
+}
+
+}  // namespace crossflow

@@ -1,0 +1,28 @@
+// The records that tie a store to one history of one catalog.
+#pragma once
+
+#include "ground/catalog/catalog_state.hpp"
+#include "ground/content/blob_store.hpp"
+
+namespace crossflow {
+
+/// Names the store's catalog for the commands that are given only the store.
+inline constexpr const char* kCatalogLocationKey = "catalog";
+
+struct EpochRecord {
+  std::uint64_t epoch = 0;
+  std::uint64_t nonce = 0;
+  std::vector<StoreRow> stores;
+  std::size_t store_index = 0;
+};
+
+/// Returns false for a location without a store. Fails with UnsupportedFormat for a store without a catalog.
+Result<bool> has_catalog_store(BlobStore& store);
+/// Returns the highest epoch that has a record, or 0.
+Result<std::uint64_t> find_latest_epoch(BlobStore& store);
+/// Returns nullopt for a location without a store, and for one whose creation is incomplete.
+Result<std::optional<EpochRecord>> read_latest_epoch_record(BlobStore& store);
+/// Creates the store if it is absent. After a success, no session of an earlier epoch can start in the store.
+Result<> write_epoch_record(BlobStore& store, const EpochRecord& record, const std::string& catalog_location);
+
+}  // namespace crossflow

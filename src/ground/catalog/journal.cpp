@@ -1,0 +1,217 @@
+#include "ground/catalog/journal.hpp"
+
+#include <utility>
+
+#include "base/core/field_parser.hpp"
+#include "base/crypto/sha256.hpp"
+#include "ground/catalog/file_rows.hpp"
+#include "ground/catalog/journal.pb.h"
+
+namespace crossflow {
+namespace {
+
+/// A running writer can win the race for the next entry, but it stops at its next transaction.
+constexpr int kMaxSealTryCount = 100;
+
+void encode_proposal(const Proposal& proposal, journal::Entry& entry) {
+  const LedgerRecord& record = proposal.record;
+  journal::Proposal& output = *entry.add_proposals();
+  output.set_number(proposal.number);
+  output.set_claim_number(proposal.claim_number);
+  output.set_tenant(record.key.file.tenant);
+  output.set_file_id(record.key.file.file_id);
+  output.set_manifest_hash(std::string(as_string_view(record.key.manifest_hash)));
+  output.set_is_product(proposal.is_product);
+  if (!record.release) return;
+  journal::Release& release = *output.mutable_release();
+  release.set_attempt_id(record.attempt_id);
+  release.set_name(record.release->name);
+  release.set_size(record.release->size);
+  release.set_sha256(std::string(as_string_view(record.release->sha256)));
+  release.set_satellite(record.release->satellite);
+  release.set_accept_time(encode_stored_time(record.release->accept_time));
+  release.set_release_time(encode_stored_time(record.release->release_time));
+  release.mutable_metadata()->insert(record.release->metadata.begin(), record.release->metadata.end());
+  release.set_signature(std::string(as_string_view(record.release->signature)));
+  const std::string_view certificate = as_string_view(record.release->certificate);
+  const auto position = std::ranges::find(entry.certificates(), certificate);
+  release.set_certificate_index(position - entry.certificates().begin());
+  if (position == entry.certificates().end()) entry.add_certificates(std::string(certificate));
+}
+
+Result<Proposal> parse_proposal(const journal::Proposal& input, const journal::Entry& entry) {
+  Proposal proposal{.is_product = input.is_product(), .number = input.number(), .claim_number = input.claim_number()};
+  LedgerRecord& record = proposal.record;
+  record.key.file = {input.tenant(), input.file_id()};
+  ASSIGN_OR_RETURN(record.key.manifest_hash, to_digest(as_byte_view(input.manifest_hash())));
+  if (input.has_release()) {
+    const journal::Release& release = input.release();
+    if (std::cmp_greater_equal(release.certificate_index(), entry.certificates_size()))
+      return make_error(ErrorCode::Corrupt, "certificate_index {} is out of range", release.certificate_index());
+    record.attempt_id = release.attempt_id();
+    record.release = {
+        .name = release.name(),
+        .size = release.size(),
+        .satellite = release.satellite(),
+        .accept_time = parse_stored_time(release.accept_time()),
+        .release_time = parse_stored_time(release.release_time()),
+        .metadata = {release.metadata().begin(), release.metadata().end()},
+        .signature = to_bytes(as_byte_view(release.signature())),
+        .certificate = to_bytes(as_byte_view(entry.certificates(static_cast<int>(release.certificate_index()))))};
+    ASSIGN_OR_RETURN(record.release->sha256, to_digest(as_byte_view(release.sha256())));
+    RETURN_IF_ERROR(validate_file_id(record.attempt_id));
+  }
+  RETURN_IF_ERROR(validate_record(record));
+  return proposal;
+}
+
+Error make_missing_entry_error(const SessionName& session, std::uint64_t entry_number) {
+  return {ErrorCode::Conflict, fmt::format("it is restored or incomplete: it has no intact {}/{}", kStoreStateDirectory,
+                                           get_entry_key(session, entry_number))};
+}
+
+/// Reads a session's entries in ascending order.
+class JournalReader {
+ public:
+  JournalReader(BlobStore& store, const SessionName& session, const JournalBounds& bounds)
+      : store_(store), session_(session), bounds_(bounds) {}
+
+  /// Reads the entries that have appeared since the previous call.
+  Result<> read_new_entries() {
+    ASSIGN_OR_RETURN(const auto names, store_.list_entries(get_session_directory(session_)));
+    std::set<std::uint64_t> numbers;
+    for (std::string_view name : names) {
+      if (name.starts_with('.'))
+        journal.temporary_keys.insert(fmt::format("{}/{}", get_session_directory(session_), name));
+      if (std::uint64_t number = 0; take_number(name, '.', number)) numbers.insert(number);
+    }
+    const std::uint64_t last_number = std::max(numbers.empty() ? 0 : *numbers.rbegin(), bounds_.last_entry);
+    std::vector<std::uint64_t> new_numbers;
+    for (std::uint64_t number = journal.last_entry + 1; number <= last_number; ++number) {
+      // A list can omit an entry that was created meanwhile, so only a read shows that one is missing.
+      if (number > bounds_.settled_entry || !numbers.contains(number)) new_numbers.push_back(number);
+    }
+    std::vector<std::optional<std::string>> texts(new_numbers.size());
+    const auto read_entry = [&](std::size_t index) {
+      return store_.read_record(get_entry_key(session_, new_numbers[index])).map([&](auto text) {
+        texts[index] = std::move(text);
+      });
+    };
+    RETURN_IF_ERROR(run_in_parallel(texts.size(), read_entry, store_.is_remote() ? store_.get_max_caller_count() : 1)
+                        .get_first_failure());
+    for (std::size_t index = 0; index < texts.size(); ++index) {
+      if (!add_entry(new_numbers[index], std::move(texts[index]).value_or("")) && !bounds_.may_lack_entries)
+        return tl::make_unexpected(make_missing_entry_error(session_, new_numbers[index]));
+    }
+    journal.last_entry = std::max(journal.last_entry, last_number);
+    return {};
+  }
+
+  SealedJournal journal;
+  bool is_sealed = false;
+
+ private:
+  bool add_entry(std::uint64_t entry_number, const std::string& text) {
+    journal::Entry entry;
+    if (!parse_checked_record(text, entry)) return false;
+    for (const journal::Proposal& input : entry.proposals()) {
+      Result<Proposal> proposal = parse_proposal(input, entry);
+      if (!proposal) return false;
+      journal.proposals.emplace_back(std::move(*proposal)).entry_number = entry_number;
+    }
+    for (const std::uint64_t number : entry.won_numbers()) journal.outcomes[number] = ProposalOutcome::Won;
+    for (const std::uint64_t number : entry.void_numbers()) journal.outcomes[number] = ProposalOutcome::Void;
+    for (const std::uint64_t number : entry.unresolved_numbers())
+      journal.outcomes[number] = ProposalOutcome::Unresolved;
+    is_sealed |= entry.kind() != journal::Entry::BATCH;
+    journal.has_closure |= entry.kind() == journal::Entry::CLOSURE;
+    return true;
+  }
+
+  BlobStore& store_;
+  const SessionName session_;
+  const JournalBounds bounds_;
+};
+
+}  // namespace
+
+std::string encode_checked_record(const google::protobuf::MessageLite& message) {
+  const std::string body = message.SerializeAsString();
+  return std::string(as_string_view(compute_sha256(as_byte_view(body)))) + body;
+}
+
+bool parse_checked_record(std::string_view text, google::protobuf::MessageLite& message) {
+  if (text.size() < sizeof(Digest)) return false;
+  const std::string_view body = text.substr(sizeof(Digest));
+  return text.starts_with(as_string_view(compute_sha256(as_byte_view(body)))) &&
+         message.ParseFromArray(body.data(), static_cast<int>(body.size()));
+}
+
+std::string get_session_directory(const SessionName& session) {
+  return fmt::format("{}/{}", kJournalArea, get_chain_name(session));
+}
+
+std::string get_entry_key(const SessionName& session, std::uint64_t entry_number) {
+  return fmt::format("{}/{}", get_session_directory(session), entry_number);
+}
+
+Result<std::vector<SessionName>> list_sessions(BlobStore& store) {
+  ASSIGN_OR_RETURN(const auto names, store.list_entries(std::string(kJournalArea)));
+  std::vector<SessionName> sessions;
+  for (const std::string& name : names) {
+    std::string_view fields = name;
+    if (SessionName session; take_chain_name(fields, session) && get_chain_name(session) == name)
+      sessions.push_back(session);
+  }
+  return sessions;
+}
+
+Result<> check_entry(BlobStore& store, const SessionName& session, std::uint64_t entry_number) {
+  ASSIGN_OR_RETURN(const bool exists, store.has_record(get_entry_key(session, entry_number)));
+  return exists ? Result<>() : tl::make_unexpected(make_missing_entry_error(session, entry_number));
+}
+
+Result<> check_entries(BlobStore& store, const SessionName& session, std::uint64_t entry_count) {
+  return JournalReader(store, session, {.last_entry = entry_count}).read_new_entries();
+}
+
+Result<> create_entry(BlobStore& store, const SessionName& session, std::uint64_t entry_number, EntryKind kind,
+                      std::span<const Proposal* const> proposals, const ProposalOutcomes& outcomes) {
+  journal::Entry entry;
+  entry.set_kind(static_cast<journal::Entry::Kind>(kind));
+  for (const Proposal* proposal : proposals) encode_proposal(*proposal, entry);
+  for (const auto& [number, outcome] : outcomes) {
+    if (outcome == ProposalOutcome::Won) entry.add_won_numbers(number);
+    if (outcome == ProposalOutcome::Void) entry.add_void_numbers(number);
+    if (outcome == ProposalOutcome::Unresolved) entry.add_unresolved_numbers(number);
+  }
+  const std::string key = get_entry_key(session, entry_number);
+  const std::string text = encode_checked_record(entry);
+  Result<> result = store.create_record(key, text);
+  if (result || result.error().code != ErrorCode::AlreadyExists || !store.is_remote()) return result;
+  // The retry of a request whose reply was lost finds its own entry.
+  ASSIGN_OR_RETURN(const auto stored_text, store.read_record(key));
+  return stored_text == text ? Result<>() : result;
+}
+
+Result<SealedJournal> seal_journal(BlobStore& store, const SessionName& session, const JournalBounds& bounds) {
+  const std::string directory = get_session_directory(session);
+  JournalReader reader(store, session, bounds);
+  RETURN_IF_ERROR(reader.read_new_entries());
+  for (int count = 0; !reader.is_sealed; ++count) {
+    if (count == kMaxSealTryCount) return make_error(ErrorCode::Unavailable, "{} is still growing", directory);
+    RETURN_IF_ERROR(store.create_area(directory));
+    const Result<> result = create_entry(store, session, reader.journal.last_entry + 1, EntryKind::Seal, {}, {});
+    RETURN_IF_ERROR(ignore_error(ErrorCode::AlreadyExists, result));
+    if (result) {
+      ++reader.journal.last_entry;
+      break;
+    }
+    RETURN_IF_ERROR(reader.read_new_entries());
+  }
+  // The creator of a visible entry may have crashed before its sync.
+  RETURN_IF_ERROR(store.sync_records(directory));
+  return std::move(reader.journal);
+}
+
+}  // namespace crossflow

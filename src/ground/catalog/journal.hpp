@@ -1,0 +1,70 @@
+// A store's journal: for each session a chain of exclusively created entries, from which a catalog can be rebuilt.
+#pragma once
+
+#include <set>
+
+#include "ground/content/blob_store.hpp"
+
+namespace google::protobuf {
+class MessageLite;
+}
+
+namespace crossflow {
+
+/// A session's ID takes the place of its chain's start time, so the fleet remembers its head as that of any chain.
+using SessionName = HistoryChain;
+
+inline constexpr int kSessionSequenceBits = 32;
+inline std::uint64_t get_session_id(const SessionName& session) { return session.start_time_ms; }
+inline std::uint64_t get_session_epoch(std::uint64_t session_id) { return session_id >> kSessionSequenceBits; }
+
+/// An outcome that one writer offers for a file ID. Of those that are not void, the highest claim number wins.
+struct Proposal {
+  LedgerRecord record;
+  bool is_product = false;  ///< It cancels the product whose ID is that of `record`.
+  std::uint64_t number = 0;
+  std::uint64_t claim_number = 0;
+  std::uint64_t entry_number = 0;
+};
+
+enum class ProposalOutcome : std::uint8_t { Won, Void, Unresolved };
+using ProposalOutcomes = std::map<std::uint64_t, ProposalOutcome>;  ///< By proposal number.
+
+enum class EntryKind : std::uint8_t { Batch, Seal, Closure };
+
+/// Prefixes `message` with its SHA-256.
+std::string encode_checked_record(const google::protobuf::MessageLite& message);
+/// Returns false unless encode_checked_record() made `text`.
+bool parse_checked_record(std::string_view text, google::protobuf::MessageLite& message);
+
+std::string get_session_directory(const SessionName& session);
+std::string get_entry_key(const SessionName& session, std::uint64_t entry_number);
+Result<std::vector<SessionName>> list_sessions(BlobStore& store);
+/// Fails with Conflict if the store lacks the entry.
+Result<> check_entry(BlobStore& store, const SessionName& session, std::uint64_t entry_number);
+/// Fails with Conflict unless the session has at least `entry_count` entries, and all of them are intact.
+Result<> check_entries(BlobStore& store, const SessionName& session, std::uint64_t entry_count);
+/// Fails with AlreadyExists if the entry exists with another content.
+Result<> create_entry(BlobStore& store, const SessionName& session, std::uint64_t entry_number, EntryKind kind,
+                      std::span<const Proposal* const> proposals, const ProposalOutcomes& outcomes);
+
+/// The part of a sealed session that follows an entry.
+struct SealedJournal {
+  std::vector<Proposal> proposals;
+  ProposalOutcomes outcomes;
+  std::uint64_t last_entry = 0;
+  bool has_closure = false;
+  std::set<std::string> temporary_keys;  ///< Of the files that interrupted writes of entries have left.
+};
+
+/// What a catalog knows of a session's entries.
+struct JournalBounds {
+  std::uint64_t settled_entry = 0;  ///< Only later entries are read.
+  std::uint64_t last_entry = 0;
+  bool may_lack_entries = false;  ///< An operator has accepted that the store has lost some.
+};
+
+/// Durably seals the session unless it is sealed. Fails with Conflict if an entry is missing or damaged.
+Result<SealedJournal> seal_journal(BlobStore& store, const SessionName& session, const JournalBounds& bounds);
+
+}  // namespace crossflow

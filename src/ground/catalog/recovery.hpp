@@ -1,0 +1,70 @@
+// Makes a catalog agree with its stores and with the fleet's heads. Every start, restore or promotion of the database
+// counts as a loss of transactions, and a rebuild is the recovery of an empty catalog (docs/durability.md).
+#pragma once
+
+#include "base/core/random.hpp"
+#include "ground/catalog/epoch_records.hpp"
+#include "ground/catalog/journal.hpp"
+
+namespace crossflow {
+
+/// One entry of store.locations.
+struct CatalogLocation {
+  std::shared_ptr<BlobStore> store;
+  std::string catalog_location;  ///< How a command that is given only this store finds the catalog.
+  /// Optional. Runs before an empty store is created, by an adoption or for a fleet that has none.
+  std::function<Result<>(bool is_adoption)> authorize_creation;
+};
+
+struct EntryName {
+  SessionName session;
+  std::uint64_t number = 0;
+};
+
+/// Fails with Conflict unless `store` is that of `row`, has been used with no other catalog, and has the latest entries
+/// that the catalog names. `latest_entry` must be there too, and becomes the latest one after a success.
+Result<> check_store(Database& database, BlobStore& store, const StoreRow& row, std::optional<EntryName>& latest_entry);
+
+/// Blocking, for one thread at a time. Any number of processes may run it, and each continues the work of the others.
+class Recovery {
+ public:
+  Recovery(Database& database, std::span<const CatalogLocation> locations, std::uint64_t seed)
+      : database_(database), locations_(locations), random_(seed) {}
+
+  /// Returns the state of the recovered catalog. Creates the catalog and the stores of a new fleet. Fails with Conflict
+  /// if they need a repair or an adoption.
+  Result<CatalogState> open_catalog(const KnownStores& known, WallTime now);
+  /// Accepts the catalog and the stores as they are, in a new epoch. Each store that is incomplete or not the fleet's
+  /// gets a new identity, which `store_index` allows for only that one. An empty location needs `may_create`. Returns
+  /// the indices of the stores that had a fault.
+  Result<std::vector<std::size_t>> adopt_stores(std::optional<std::size_t> store_index, bool may_create,
+                                                const KnownStores& known, WallTime now);
+
+ private:
+  Result<CatalogState> read_state();
+  Result<> register_new_stores(const KnownStores& known, WallTime now);
+  StoreRow draw_store_row(std::size_t index, WallTime now);
+  /// Returns the part of `known` that the catalog lacks.
+  Result<KnownStores> find_unknown_heads(const CatalogState& state, const KnownStores& known);
+  Result<> check_store_and_heads(const StoreRow& row, const KnownStores& heads);
+  /// Also writes the rows of `state.stores`. Succeeds if another process has ended state.epoch first.
+  Result<> start_epoch(const CatalogState& state, std::uint64_t epoch, Statements statements = {});
+  Result<> finish_epoch(const CatalogState& state);
+  Result<> import_store(const CatalogState& state, const StoreRow& row);
+  /// Returns the row that `store_index` has after an adoption in `epoch`.
+  Result<StoreRow> adopt_store(const CatalogState& state, std::size_t store_index,
+                               const std::optional<EpochRecord>& record, std::uint64_t epoch, bool may_create,
+                               const KnownStores& known, WallTime now);
+  /// Fails with Conflict if any entry is missing. It reads the whole journal.
+  Result<> check_journal(const StoreRow& row, const KnownStores& known);
+  /// Names the store in an error. Each process starts with another store, so that they share the work.
+  Result<> visit_stores(const std::function<Result<>(std::size_t store_index)>& visit);
+
+  Database& database_;
+  const std::span<const CatalogLocation> locations_;
+  Random random_;
+  KnownStores verified_heads_;  // The catalog had them when it had verified_claim_number_.
+  std::uint64_t verified_claim_number_ = 0;
+};
+
+}  // namespace crossflow

@@ -1,0 +1,188 @@
+#include "ground/catalog/session_closer.hpp"
+
+#include "ground/catalog/file_rows.hpp"
+#include "ground/database/schema.hpp"
+
+namespace crossflow {
+namespace {
+
+/// A tenant may have seen a pinned file before a power loss undid its rename, so one error must not revoke it.
+constexpr int kPublicationTryCount = 3;
+
+// The first parameters of these are a tenant, a file ID and a claim number.
+constexpr char kClaimImport[] =
+    "INSERT INTO claims SELECT $4, $5, $3, $1, $2, $6, $7, 'active' WHERE NOT EXISTS (SELECT 1 FROM files"
+    " WHERE tenant = $1 AND file_id = $2 AND outcome <> 'lost' AND claim_number >= $3) ON CONFLICT DO NOTHING";
+constexpr char kHighestClaimPinning[] =
+    "UPDATE claims SET state = 'pinned' WHERE tenant = $1 AND file_id = $2 AND claim_number = $3 AND state = 'active'"
+    " AND NOT EXISTS (SELECT 1 FROM claims WHERE tenant = $1 AND file_id = $2 AND claim_number > $3)"
+    " AND NOT EXISTS (SELECT 1 FROM files WHERE tenant = $1 AND file_id = $2 AND outcome <> 'lost'"
+    " AND claim_number > $3)";
+constexpr char kClaimQuery[] =
+    "SELECT EXISTS (SELECT 1 FROM files WHERE tenant = $1 AND file_id = $2 AND outcome <> 'lost' AND claim_number = "
+    "$3),"
+    " EXISTS (SELECT 1 FROM claims WHERE tenant = $1 AND file_id = $2 AND claim_number = $3 AND state = 'pinned')";
+/// A later claim shows that an operator has resolved the row as lost, in a transaction that this catalog lacks.
+constexpr char kEarlierFileLoss[] =
+    "UPDATE files SET outcome = 'lost' WHERE tenant = $1 AND file_id = $2 AND outcome <> 'lost' AND claim_number < $3";
+
+Statement make_statement(const char* sql, const Proposal& proposal) {
+  return {sql, {proposal.record.key.file.tenant, proposal.record.key.file.file_id, proposal.claim_number}};
+}
+
+Attempt get_attempt(const Proposal& proposal) { return {proposal.record.key.file, proposal.record.attempt_id}; }
+
+}  // namespace
+
+SessionName parse_session_name(std::span<const SqlValue> row) {
+  return {static_cast<NodeId>(row[0].get_unsigned()), row[1].get_unsigned(),
+          static_cast<std::uint32_t>(row[2].get_unsigned())};
+}
+
+Result<> SessionCloser::import_session(const SessionName& session) {
+  return ignore_error(ErrorCode::AlreadyExists, run_steps(session, /*should_close=*/false));
+}
+
+Result<> SessionCloser::close_session(const SessionName& session) {
+  return ignore_error(ErrorCode::AlreadyExists, run_steps(session, /*should_close=*/true));
+}
+
+Result<> SessionCloser::run_steps(const SessionName& session, bool should_close) {
+  const std::uint64_t id = get_session_id(session);
+  ASSIGN_OR_RETURN(
+      const StatementResults results,
+      run_transaction(session,
+                      {{"INSERT INTO sessions VALUES ($1, $2, $3, $4, 'fenced', 0, 0, 0) ON CONFLICT (session_id)"
+                        " DO UPDATE SET state = 'fenced' WHERE sessions.state = 'open'",
+                        {id, store_row_.identity.index, session.node, session.nonce}},
+                       {"SELECT settled_entry, last_entry, state FROM sessions WHERE session_id = $1", {id}}}));
+  const SqlRow& row = results[1].rows.at(0);
+  const bool is_imported = row[2] == "imported";
+  if (is_imported && !should_close) return {};
+  const JournalBounds bounds{row[0].get_unsigned(), row[1].get_unsigned(), store_row_.may_lack_session(id)};
+  ASSIGN_OR_RETURN(SealedJournal journal, seal_journal(store_, session, bounds));
+  if (!journal.has_closure) {
+    if (!is_imported) RETURN_IF_ERROR(import_journal(session, journal, /*is_complete=*/false));
+    if (!should_close) return {};
+    ASSIGN_OR_RETURN(ProposalOutcomes outcomes, decide_proposals(session, journal));
+    const Result<> result = create_entry(store_, session, journal.last_entry + 1, EntryKind::Closure, {}, outcomes);
+    if (result) {
+      journal.outcomes.merge(outcomes);
+      ++journal.last_entry;
+    } else {  // The outcomes of the first closure count.
+      ASSIGN_OR_RETURN(journal, seal_journal(store_, session, bounds));
+      if (!journal.has_closure) return make_error(ErrorCode::Unavailable, "{}", result.error().message);
+    }
+  }
+  RETURN_IF_ERROR(remove_leftovers(session, journal));
+  return import_journal(session, journal, /*is_complete=*/true);
+}
+
+Result<> SessionCloser::import_journal(const SessionName& session, const SealedJournal& journal, bool is_complete) {
+  const std::uint64_t id = get_session_id(session);
+  Statements statements;
+  FileInsertions insertions(statements);
+  for (const Proposal& proposal : journal.proposals) {
+    LedgerRecord record = proposal.record;
+    record.store_index = store_row_.identity.index;
+    const auto outcome = journal.outcomes.find(proposal.number);
+    if (proposal.is_product) {
+      statements.push_back({"INSERT INTO cancelled_products VALUES ($1, $2) ON CONFLICT DO NOTHING",
+                            {record.key.file.tenant, record.key.file.file_id}});
+    } else if (outcome == journal.outcomes.end()) {
+      std::vector<SqlValue>& parameters = statements.emplace_back(make_statement(kClaimImport, proposal)).parameters;
+      parameters.insert(parameters.end(), {id, proposal.number, get_product_id(record), record.attempt_id});
+    } else if (outcome->second != ProposalOutcome::Void) {
+      statements.push_back(make_statement(kEarlierFileLoss, proposal));
+      const FileOutcome decided = record.release ? FileOutcome::Release : FileOutcome::Cancel;
+      insertions.add_file(record, outcome->second == ProposalOutcome::Won ? decided : FileOutcome::Unresolved,
+                          {proposal.claim_number, id, proposal.entry_number}, /*needs_claim=*/false);
+    }
+  }
+  insertions.add_releases();
+  if (is_complete) statements.push_back({"DELETE FROM claims WHERE session_id = $1", {id}});
+  statements.push_back(
+      {"UPDATE sessions SET state = $2, last_entry = $3, claim_number = (SELECT claim_number FROM catalog_state)"
+       " WHERE session_id = $1",
+       {id, is_complete ? "closed" : "imported", journal.last_entry}});
+  return run_transaction(session, std::move(statements)).map([](const StatementResults&) {});
+}
+
+/// This catalog may lack the transaction that made a proposal win, so each one wins unless a later claim excludes it.
+Result<ProposalOutcomes> SessionCloser::decide_proposals(const SessionName& session, const SealedJournal& journal) {
+  std::vector<const Proposal*> proposals;
+  Statements statements;
+  for (const Proposal& proposal : journal.proposals) {
+    if (proposal.is_product || journal.outcomes.contains(proposal.number)) continue;
+    proposals.push_back(&proposal);
+    statements.push_back(make_statement(kHighestClaimPinning, proposal));
+    statements.push_back(make_statement(kClaimQuery, proposal));
+  }
+  ProposalOutcomes outcomes;
+  if (statements.empty()) return outcomes;
+  ASSIGN_OR_RETURN(const StatementResults results, run_transaction(session, std::move(statements)));
+  for (std::size_t index = 0; index < proposals.size(); ++index) {
+    const Proposal& proposal = *proposals[index];
+    const bool has_row = results[2 * index + 1].rows.at(0)[0].get_integer() != 0;
+    const bool is_pinned = results[2 * index + 1].rows.at(0)[1].get_integer() != 0;
+    ProposalOutcome& outcome = outcomes[proposal.number];
+    outcome = has_row || is_pinned ? ProposalOutcome::Won : ProposalOutcome::Void;
+    if (is_pinned && !has_row && proposal.record.release && !store_.is_remote()) {
+      ASSIGN_OR_RETURN(outcome, finish_publication(proposal));
+    }
+  }
+  return outcomes;
+}
+
+Result<ProposalOutcome> SessionCloser::finish_publication(const Proposal& proposal) {
+  Blob blob{get_attempt(proposal), &proposal.record.release.value()};
+  Blob* const blobs[] = {&blob};
+  for (int count = 0; count < kPublicationTryCount; ++count) {
+    if (store_.verify_blob(blob) && store_.publish_blobs(blobs)[0]) return ProposalOutcome::Won;
+  }
+  // This excludes a late rename by the writer or by another closer.
+  ASSIGN_OR_RETURN(const BlobState state, store_.revoke_blob(blob.attempt));
+  if (state == BlobState::Missing) return ProposalOutcome::Unresolved;
+  return state == BlobState::Published ? ProposalOutcome::Won : ProposalOutcome::Void;
+}
+
+Result<> SessionCloser::remove_leftovers(const SessionName& session, const SealedJournal& journal) {
+  ASSIGN_OR_RETURN(
+      const auto rows,
+      database_.read_rows({"SELECT proposal_number, tenant, file_id, attempt_id FROM claims"
+                           " WHERE session_id = $1 AND attempt_id <> '' AND NOT EXISTS (SELECT 1 FROM files"
+                           " WHERE files.tenant = claims.tenant AND files.file_id = claims.file_id"
+                           " AND outcome <> 'lost' AND files.claim_number = claims.claim_number)",
+                           {get_session_id(session)}}));
+  std::map<std::uint64_t, Attempt> attempts;  // By proposal number.
+  for (const SqlRow& row : rows)
+    attempts[row[0].get_unsigned()] = {{row[1].get_text(), row[2].get_text()}, row[3].get_text()};
+  for (const Proposal& proposal : journal.proposals) {
+    if (!proposal.record.release) continue;
+    const auto outcome = journal.outcomes.find(proposal.number);
+    // An object that has won is the release. The tombstone of a directory is obsolete.
+    if (store_.is_remote() && (outcome == journal.outcomes.end() || outcome->second != ProposalOutcome::Void)) {
+      attempts.erase(proposal.number);
+    } else {
+      attempts[proposal.number] = get_attempt(proposal);
+    }
+  }
+  for (const auto& [number, attempt] : attempts) RETURN_IF_ERROR(store_.remove_blob(attempt));
+  for (const std::string& key : journal.temporary_keys) RETURN_IF_ERROR(store_.remove_record(key));
+  return {};
+}
+
+Result<StatementResults> SessionCloser::run_transaction(const SessionName& session, Statements statements) {
+  constexpr char kIsClosed[] = "EXISTS (SELECT 1 FROM sessions WHERE session_id = $1 AND state = 'closed')";
+  const SqlValue id = get_session_id(session);
+  statements.insert(statements.begin(),
+                    {make_epoch_assertion(epoch_), make_assertion(fmt::format("NOT {}", kIsClosed), {id})});
+  TransactionResult results = database_.run_write(statements);
+  if (results) return StatementResults(results->begin() + 2, results->end());
+  if (results.error().code != ErrorCode::Conflict) return tl::make_unexpected(Error(results.error()));
+  ASSIGN_OR_RETURN(const auto rows, database_.read_rows({fmt::format("SELECT 1 WHERE {}", kIsClosed), {id}}));
+  if (!rows.empty()) return make_error(ErrorCode::AlreadyExists, "session {} is closed", get_chain_name(session));
+  return make_error(ErrorCode::Unavailable, "epoch {} of the catalog has ended", epoch_);
+}
+
+}  // namespace crossflow

@@ -1,0 +1,91 @@
+#include "ground/catalog/store_selector.hpp"
+
+#include <algorithm>
+
+namespace crossflow {
+namespace {
+
+/// A write of this many bytes or files is expected to take as long as one more small write.
+constexpr double kBytesPerLatency = 4 << 20;
+constexpr double kFilesPerLatency = 64;
+/// A store is slow if its latency exceeds that of the fastest by both this factor and this margin.
+constexpr int kSlowLatencyFactor = 4;
+constexpr Duration kSlowLatencyMargin = 100ms;
+
+}  // namespace
+
+std::optional<Duration> StoreSelector::Store::estimate_latency(TimePoint now) const {
+  const Duration running_time = start_times.empty() ? Duration() : (now - *start_times.begin()) / kSlowLatencyFactor;
+  if (now < latency_end_time) return std::max(latency, running_time);
+  return running_time > kSlowLatencyMargin ? std::optional(running_time) : std::nullopt;
+}
+
+void StoreSelector::set_usable(std::size_t store_index, bool is_usable) {
+  const std::lock_guard lock(mutex_);
+  stores_[store_index].is_usable = is_usable;
+}
+
+void StoreSelector::record_error(std::size_t store_index) {
+  const std::lock_guard lock(mutex_);
+  stores_[store_index].penalty_end_time = read_clock_() + kErrorPenalty;
+}
+
+TimePoint StoreSelector::start_write(std::size_t store_index) {
+  const std::lock_guard lock(mutex_);
+  return *stores_[store_index].start_times.insert(read_clock_());
+}
+
+void StoreSelector::finish_write(std::size_t store_index, TimePoint start_time, std::uint64_t byte_count,
+                                 std::size_t file_count) {
+  const std::lock_guard lock(mutex_);
+  const TimePoint now = read_clock_();
+  Store& store = stores_[store_index];
+  store.start_times.erase(store.start_times.find(start_time));
+  const double work =
+      1 + static_cast<double>(byte_count) / kBytesPerLatency + static_cast<double>(file_count) / kFilesPerLatency;
+  const auto sample = std::chrono::duration_cast<Duration>((now - start_time) / work);
+  store.latency = now < store.latency_end_time ? (3 * store.latency + sample) / 4 : sample;
+  store.latency_end_time = now + kLatencyLifetime;
+}
+
+std::vector<std::size_t> StoreSelector::list_candidates(const StoreIndices& excluded) {
+  const std::lock_guard lock(mutex_);
+  const TimePoint now = read_clock_();
+  std::vector<std::size_t> indices;
+  for (int tolerance = 0; tolerance < 3 && indices.empty(); ++tolerance) {
+    for (std::size_t index = 0; index < stores_.size(); ++index) {
+      const bool is_tolerated[] = {stores_[index].is_healthy(now), stores_[index].is_usable, excluded.empty()};
+      if (is_tolerated[tolerance] && !excluded.contains(index)) indices.push_back(index);
+    }
+  }
+  std::optional<Duration> best;
+  for (const std::size_t index : indices) {
+    if (const auto latency = stores_[index].estimate_latency(now)) best = std::min(best.value_or(*latency), *latency);
+  }
+  if (!best) return indices;
+  std::erase_if(indices, [&](std::size_t index) {
+    return stores_[index].estimate_latency(now) > std::max(*best * kSlowLatencyFactor, *best + kSlowLatencyMargin);
+  });
+  return indices;
+}
+
+std::optional<std::size_t> StoreSelector::choose_store(const StoreIndices& excluded) {
+  const std::vector<std::size_t> indices = list_candidates(excluded);
+  if (indices.empty()) return std::nullopt;
+  const std::lock_guard lock(mutex_);
+  const std::size_t first = random_.draw_below(indices.size());
+  const std::size_t second =
+      (first + 1 + random_.draw_below(std::max<std::size_t>(indices.size() - 1, 1))) % indices.size();
+  const bool is_second_better =
+      stores_[indices[second]].start_times.size() < stores_[indices[first]].start_times.size();
+  return indices[is_second_better ? second : first];
+}
+
+bool StoreSelector::has_alternative(std::size_t store_index) {
+  const std::lock_guard lock(mutex_);
+  const TimePoint now = read_clock_();
+  return std::ranges::any_of(
+      stores_, [&](const Store& store) { return &store != &stores_[store_index] && store.is_healthy(now); });
+}
+
+}  // namespace crossflow

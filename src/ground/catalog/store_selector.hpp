@@ -1,0 +1,69 @@
+// Chooses the store of new content by what this process has recently seen of each store.
+#pragma once
+
+#include <functional>
+#include <mutex>
+#include <set>
+#include <vector>
+
+#include "base/core/random.hpp"
+#include "base/core/time.hpp"
+
+namespace crossflow {
+
+using Clock = std::function<TimePoint()>;
+using StoreIndices = std::set<std::size_t>;
+
+/// Thread-safe, and does not block.
+class StoreSelector {
+ public:
+  /// A store gets no new content for this long after an error, unless all stores have one.
+  static constexpr Duration kErrorPenalty = 1s;
+  /// A latency is forgotten after this long, so that a store that was slow gets another try.
+  static constexpr Duration kLatencyLifetime = 20s;
+
+  StoreSelector(std::size_t store_count, Clock read_clock, std::uint64_t seed)
+      : read_clock_(std::move(read_clock)), random_(seed), stores_(store_count) {}
+
+  /// A store is unusable while it fails its check, or is not active.
+  void set_usable(std::size_t store_index, bool is_usable);
+  void record_error(std::size_t store_index);
+  /// Measures `write()`, which stores `byte_count` bytes in `file_count` files, and returns its result.
+  auto measure_write(std::size_t store_index, std::uint64_t byte_count, std::size_t file_count, const auto& write) {
+    const TimePoint start_time = start_write(store_index);
+    auto result = write();
+    finish_write(store_index, start_time, byte_count, file_count);
+    return result;
+  }
+
+  /// Returns the usable stores outside `excluded` that have no recent error, and are not far slower than the fastest.
+  /// Without any, it ignores errors, and then that a store is unusable.
+  [[nodiscard]] std::vector<std::size_t> list_candidates(const StoreIndices& excluded);
+  /// Returns the less loaded of two random candidates.
+  [[nodiscard]] std::optional<std::size_t> choose_store(const StoreIndices& excluded);
+  /// Returns whether another store than `store_index` is usable and has no recent error.
+  [[nodiscard]] bool has_alternative(std::size_t store_index);
+
+ private:
+  struct Store {
+    bool is_usable = true;
+    TimePoint penalty_end_time = TimePoint::min();
+    TimePoint latency_end_time = TimePoint::min();
+    Duration latency{};  ///< A moving average, for one small write.
+    std::multiset<TimePoint> start_times;
+
+    [[nodiscard]] bool is_healthy(TimePoint now) const { return is_usable && penalty_end_time <= now; }
+    /// Returns nullopt if the store has had no recent write. A write that hangs counts too.
+    [[nodiscard]] std::optional<Duration> estimate_latency(TimePoint now) const;
+  };
+
+  TimePoint start_write(std::size_t store_index);
+  void finish_write(std::size_t store_index, TimePoint start_time, std::uint64_t byte_count, std::size_t file_count);
+
+  const Clock read_clock_;
+  std::mutex mutex_;
+  Random random_;
+  std::vector<Store> stores_;
+};
+
+}  // namespace crossflow

@@ -1,0 +1,53 @@
+#include "testbed/simulated_catalog/simulated_catalog.hpp"
+
+namespace crossflow {
+
+class SimulatedCatalog::Connection final : public Database {
+ public:
+  Connection(SimulatedCatalog& catalog, TransactionHook hook, std::shared_ptr<Server> fixed_server)
+      : catalog_(catalog), hook_(std::move(hook)), fixed_server_(std::move(fixed_server)) {}
+
+  TransactionResult run_write(const Statements& statements) override {
+    if (const Result<> result = pass_hook("write"); !result)
+      return tl::make_unexpected(TransactionError{result.error()});
+    TransactionResult results = get_database().run_write(statements);
+    if (const Result<> result = results ? pass_hook("reply") : Result<>(); !result)
+      return tl::make_unexpected(TransactionError{result.error(), /*is_outcome_unknown=*/true});
+    return results;
+  }
+  Result<StatementResults> run_read(const Statements& statements) override {
+    return pass_hook("read").and_then([&] { return get_database().run_read(statements); });
+  }
+  Result<> run_schema_script(std::string_view script) override {
+    return pass_hook("write").and_then([&] { return get_database().run_schema_script(script); });
+  }
+  Result<bool> has_table(std::string_view table) override {
+    return pass_hook("read").and_then([&] { return get_database().has_table(table); });
+  }
+  [[nodiscard]] std::string get_name() const override { return "the simulated catalog"; }
+
+ private:
+  [[nodiscard]] Database& get_database() const { return *(fixed_server_ ? fixed_server_ : catalog_.server_)->database; }
+
+  [[nodiscard]] Result<> pass_hook(std::string_view operation) const {
+    if (hook_) RETURN_IF_ERROR(hook_(operation));
+    return catalog_.is_down_ ? make_error(ErrorCode::Unavailable, "the catalog is down") : Result<>();
+  }
+
+  SimulatedCatalog& catalog_;
+  const TransactionHook hook_;
+  const std::shared_ptr<Server> fixed_server_;
+};
+
+std::shared_ptr<Database> SimulatedCatalog::connect(TransactionHook hook, bool stays_with_server) {
+  return std::make_shared<Connection>(*this, std::move(hook), stays_with_server ? server_ : nullptr);
+}
+
+void SimulatedCatalog::restore_snapshot(SimulatedDisk snapshot) {
+  server_ = std::make_shared<Server>(Server{std::move(snapshot)});
+  server_->file_system = server_->disk.mount_observer();
+  server_->database =
+      open_simulated_database(*server_->file_system, "catalog.db", std::to_string(++incarnation_count_));
+}
+
+}  // namespace crossflow
