@@ -8,6 +8,7 @@
 
 #include "base/core/random.hpp"
 #include "mesh/allocation/backhaul_claims.hpp"
+#include "mesh/allocation/early_rates.hpp"
 #include "mesh/allocation/min_cost_flow.hpp"
 #include "mesh/allocation/spare_routes.hpp"
 #include "mesh/allocation/start_routes.hpp"
@@ -36,16 +37,6 @@ constexpr double kPreferredLoad = 0.9;
 constexpr double kFadingLinkLoad = 0.35;
 /// A tenant's oldest file gets this part of its rate, which is over a tenth of its share after headers.
 constexpr double kOldestFileFraction = 0.125;
-/// A flow is link-limited if its satellite's links need over this part of the time in which its tenant finishes. From
-/// twice that part it should fill them. The margin covers links that neighbors share, and links that end.
-constexpr double kLinkLimitedTimeRatio = 0.4;
-/// Links that carry over this part of the tenant's mean rate until it finishes limit nothing.
-constexpr double kMaxLimitingCapacity = 0.75;
-/// A tenant's time counts as at least this, so that no flow of a few small files is link-limited.
-constexpr double kMinTenantSeconds = 5;
-/// A tenant's link-limited flows get up to this part of its rate early, but behind files of this part of their size.
-constexpr double kEarlyRateFraction = 0.5;
-constexpr double kEarlySizeFraction = 1.0 / 256;
 /// The queue in front of a bottleneck covers the jitter between rounds. That is a sum over the hops, so it grows with
 /// the square root of the period. This is the queue, in seconds, for a period of one second.
 constexpr double kQueueSeconds = 0.45;
@@ -96,11 +87,10 @@ class RoundSolver {
     std::uint32_t satellite = 0;
     std::uint32_t tenant = 0;
     std::uint32_t pool = 0;
-    std::size_t first_arc = 0;  ///< For the oldest file if `has_oldest_file`, for `early_rate`, and for each class.
+    std::size_t first_arc = 0;  ///< For the oldest file if `has_oldest_file`, for `early`, and for each class.
     std::size_t end_arc = 0;
     bool has_oldest_file = false;
-    BytesPerSecond early_rate = 0;  ///< Positive if the flow is link-limited.
-    std::uint32_t early_size_rank = 0;
+    EarlyRate early;
   };
 
   /// The flows of one tenant with equal terms. A share moves only between them, so a domain's terms serve its own data.
@@ -310,7 +300,6 @@ class RoundSolver {
     }
   }
 
-  /// Shortest first would leave the largest backlogs for last, when their satellites' links cannot carry the share.
   void assign_early_rates() {
     std::vector<BytesPerSecond> exit_capacities(ground_);
     BytesPerSecond downlink_capacity = 0;
@@ -318,32 +307,11 @@ class RoundSolver {
       exit_capacities[link.from] += link.capacity;
       if (link.to == ground_) downlink_capacity += link.capacity;
     }
-    // A share grows as other tenants finish, so no tenant needs longer than the whole fleet.
-    double fleet_seconds = 0;
-    std::vector<BytesPerSecond> budgets;
-    for (const TenantRound& tenant : tenants_) {
-      fleet_seconds += tenant.demand_bytes / std::max(1.0, downlink_capacity);
-      budgets.push_back(kEarlyRateFraction * tenant.target_rate);
-    }
-    std::vector<std::pair<double, Flow*>> limited_flows;
-    for (Flow& flow : flows_) {
-      const TenantRound& tenant = tenants_[flow.tenant];
-      const double tenant_seconds = std::min(fleet_seconds, tenant.demand_bytes / std::max(1.0, tenant.share));
-      if (exit_capacities[flow.satellite] * tenant_seconds > kMaxLimitingCapacity * tenant.demand_bytes) continue;
-      const double link_seconds = flow.state->get_demand_bytes() / exit_capacities[flow.satellite];
-      const double load = link_seconds / (kLinkLimitedTimeRatio * std::max(kMinTenantSeconds, tenant_seconds)) - 1;
-      if (load > 0) limited_flows.emplace_back(-load, &flow);
-    }
-    std::ranges::sort(limited_flows);
-    // A tenant's flows have equal ranks, because the shorter one would take the links that two of them share.
-    std::map<std::uint32_t, std::uint32_t> size_ranks;
-    for (const auto& [negated_load, flow] : limited_flows) {
-      const std::uint32_t size_rank = compute_size_rank(kEarlySizeFraction * flow->state->get_demand_bytes());
-      flow->early_size_rank = size_ranks.try_emplace(flow->tenant, size_rank).first->second;
-      flow->early_rate =
-          std::min(budgets[flow->tenant], std::min(1.0, -negated_load) * exit_capacities[flow->satellite]);
-      budgets[flow->tenant] -= flow->early_rate;
-    }
+    std::vector<FlowDemand> backlogs;
+    for (const Flow& flow : flows_)
+      backlogs.push_back({flow.tenant, flow.state->get_demand_bytes(), exit_capacities[flow.satellite]});
+    for (std::size_t index = 0; const EarlyRate& early : compute_early_rates(backlogs, tenants_, downlink_capacity))
+      flows_[index++].early = early;
   }
 
   void add_file_arcs() {
@@ -362,10 +330,10 @@ class RoundSolver {
         add_arc(state.classes.front().rank / kRanksPerPriority * kRanksPerPriority, byte_count);
         state.subtract_grant(0, byte_count);
       }
-      if (flow.early_rate > 0 && !state.classes.empty()) {
+      if (flow.early.rate > 0 && !state.classes.empty()) {
         const DemandClass last = state.classes.back();
-        const double byte_count = std::min(flow.early_rate * period_, last.bytes);
-        add_arc(std::min(last.rank, last.rank / kRanksPerPriority * kRanksPerPriority + flow.early_size_rank),
+        const double byte_count = std::min(flow.early.rate * period_, last.bytes);
+        add_arc(std::min(last.rank, last.rank / kRanksPerPriority * kRanksPerPriority + flow.early.size_rank),
                 byte_count);
         state.subtract_grant(0, byte_count);
       }
