@@ -13,10 +13,10 @@ namespace crossflow {
 class ImpairedNetwork final : public Network, private DatagramSink, private PacketOffload, private DecryptionTarget {
  public:
   static constexpr Duration kRoundTrip = 20ms;
-  static constexpr std::uint64_t kLossPercent = 5;
 
   /// `inner` has one port.
-  ImpairedNetwork(Network& inner, bool is_source) : inner_(inner), is_source_(is_source), random_(is_source ? 1 : 2) {}
+  ImpairedNetwork(Network& inner, bool is_source, std::uint64_t loss_percent)
+      : inner_(inner), is_source_(is_source), loss_percent_(loss_percent), random_(is_source ? 1 : 2) {}
 
   std::vector<int> get_descriptors() const override { return inner_.get_descriptors(); }
   OptionalTime get_wake_time() const override {
@@ -49,7 +49,7 @@ class ImpairedNetwork final : public Network, private DatagramSink, private Pack
   const NetworkCounters& get_counters() const override { return inner_.get_counters(); }
 
  private:
-  bool draw_loss() { return random_() % 100 < kLossPercent; }
+  bool draw_loss() { return random_() % 100 < loss_percent_; }
   [[nodiscard]] bool has_due_datagram() const {
     return !delayed_.empty() && delayed_.front().first <= TimePoint::clock::now();
   }
@@ -76,6 +76,7 @@ class ImpairedNetwork final : public Network, private DatagramSink, private Pack
 
   Network& inner_;
   bool is_source_;
+  std::uint64_t loss_percent_;
   Random random_;
   DecryptionTarget* target_ = nullptr;
   DatagramSink* sink_ = nullptr;

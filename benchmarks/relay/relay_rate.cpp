@@ -2,6 +2,7 @@
 //
 // The source and the sink use no disk, hash or proxy, so they are not the limit. Each shard is an independent chain
 // with its own sessions, sockets and node thread. The relay's shards share one process and its cores.
+#include <fcntl.h>
 #include <sched.h>
 #include <sys/prctl.h>
 
@@ -34,6 +35,8 @@ struct Options {
   std::size_t shard_count = 1;
   std::size_t rate_mbps = 25'000;  ///< Of all shards together.
   bool has_ciphertext = false;
+  /// Set by veth_rate.sh: the relay's network namespace, behind a router that drops packets.
+  const char* relay_namespace = std::getenv("RELAY_NAMESPACE");
 };
 
 /// The relay's symbols that the sink has confirmed, and the packets that it has sent for them.
@@ -104,15 +107,18 @@ class ChainNode final : public Node {
 };
 
 /// Returns the address that the node at `position` uses for its neighbor at `peer_position`.
-std::string get_address(std::size_t shard_index, int position, int peer_position) {
-  return fmt::format("127.0.0.1:{}", 14'000 + 9 * static_cast<int>(shard_index) + 3 * position + peer_position);
+std::string get_address(std::size_t shard_index, int position, int peer_position, const Options& options) {
+  const char* routed_host = position == kRelay ? "192.0.2.10" : "192.0.2.6";
+  return fmt::format("{}:{}", options.relay_namespace != nullptr ? routed_host : "127.0.0.1",
+                     14'000 + 9 * static_cast<int>(shard_index) + 3 * position + peer_position);
 }
 
 Result<> run_node(Position position, std::size_t shard_index, const Options& options) {
   std::vector<PortEndpoints> endpoints;
   for (const int peer : {position - 1, position + 1}) {
     if (peer < kSource || peer > kSink) continue;
-    endpoints.push_back({get_address(shard_index, position, peer), get_address(shard_index, peer, position)});
+    endpoints.push_back(
+        {get_address(shard_index, position, peer, options), get_address(shard_index, peer, position, options)});
   }
   const std::size_t thread_count =
       std::clamp<std::size_t>(position == kRelay ? options.core_count / options.shard_count
@@ -124,7 +130,7 @@ Result<> run_node(Position position, std::size_t shard_index, const Options& opt
     ASSIGN_OR_RETURN(const PortAddresses addresses, endpoints[port].resolve_addresses());
     RETURN_IF_ERROR(network->connect_port(port, addresses));
   }
-  ImpairedNetwork impaired_network(*network, position == kSource);
+  ImpairedNetwork impaired_network(*network, position == kSource, options.relay_namespace != nullptr ? 0 : 5);
 
   const Rate rate =
       Rate::from_megabits_per_second(static_cast<double>(options.rate_mbps) / static_cast<double>(options.shard_count));
@@ -210,6 +216,8 @@ int main(int argc, char** argv) {
     return 2;
   }
   const Position position = fork_nodes();
+  if (position == kRelay && options->relay_namespace != nullptr)
+    CROSSFLOW_CHECK(setns(open(options->relay_namespace, O_RDONLY), CLONE_NEWNET) == 0);
   select_cores(position, options->core_count);
   std::vector<std::jthread> threads(options->shard_count);
   for (std::size_t shard_index = 0; shard_index < threads.size(); ++shard_index) {
