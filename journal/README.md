@@ -27,6 +27,8 @@ its paths; [the manual](../README.md#manual) describes today's. [`bugs`](bugs/) 
 - [Bargaining against fewest-hops routing](routing.md)
 - [A strong baseline: backpressure with fair queueing](backpressure.md)
 - [Direct allocation instead of prices](direct-allocation.md)
+- [A faster solver, and its time in the simulator](faster-solver.md)
+- [The order of a tenant's files](file-order.md)
 - [Keeping the prices behind a switch](prices-switch.md)
 - [Border coupling and the fleet-wide level](border-coupling.md)
 - [Rounds: domain size, round period and control delay](control-rounds.md)
