@@ -48,7 +48,8 @@ comparison of timestamps stays, as a safeguard that can only hold a file back. T
 
 ### Checksum markers
 
-Each line releases its own file. The marker follows once all its files are taken, so a partial marker can never release a partial file.
+Each line releases its own file. The marker follows once all its files are taken, so a partial marker can never release a partial file. A marker that is
+cut off exactly after a line, has no writer and has a real modification time looks complete, and is sent as it is. Its later lines then arrive in a second marker.
 
 - *All or nothing* would need one record for each marker, not each file. But one damaged file would hold back the others, and a producer that appends
   lines would strand its marker, because the earlier files are gone.
@@ -69,6 +70,19 @@ The records and file IDs are unchanged, and the renames that 0.3.0 has recorded 
 A moving `rename` watch removes an emptied directory that arrived by a rename. The disk does not show that, and without it such directories
 accumulate. It decides no file, and a lost event leaves an empty directory.
 
+## Cost
+
+A moving watch took a renamed directory of 20,000 files of 1,000 bytes, on tmpfs. These are the node's CPU seconds in three alternating runs, on a machine with other load.
+
+| Version and mode | CPU seconds |
+| --- | --- |
+| 0.3.0, `rename` | 9.9, 12.5, 11.6 |
+| `rename`, which now logs each removal | 13.0, 14.5, 13.2 |
+| `checksum` | 16.3, 15.7, 15.2 |
+
+The watch has about 2,300 lines, and the target was 1,300. I had guessed that the inference was most of it. It was about 1,100 lines. Checksum markers and the new rules added about 600, and
+the records, file IDs, status, `fleet send-watched` and the submission, which decide no completion, remain.
+
 ## Removed and changed tests
 
 | Test | Promise | Now |
@@ -86,3 +100,13 @@ accumulate. It decides no file, and a lost event leaves an empty directory.
 | `test_watch_without_a_lease_needs_a_declaration_of_the_producer` | Without a lease, `close` also takes an observed rename | That part is gone. It rejects every such file, and names the remedy |
 | `test_rewrite_that_changes_no_timestamp_is_noticed`, `test_rename_outlasts_a_new_mount`, `test_delayed_files_are_listed_and_keep_their_renames_through_a_restart` | `observed` holds a rewritten file | They run with `rename`, which sends it |
 | Other tests that used `observed` | Unchanged | They run with `rename` or `marker` |
+
+## What remains
+
+1. **Products and metadata.** A checksum marker could make its files a product: `ChecksumMarker::files` has the count, and `CompletionStatement` is the place for a product,
+   metadata, a priority or an expiry, which `Submission` would copy into its request. First require that such a marker is complete, as by its rename, because an appended one has a wrong count.
+   That would also end the known issue that `releases deliver` can deliver a marker before its files.
+2. **Fewer lines.** The five index files could be one table. `FileObservations` exists only to date `fleet send-watched`; a command that names the listed versions would replace it.
+3. **CPU.** The watch examines the events of its own removals, and syncs its records for each batch of listed files. Neither has been profiled.
+4. **Memory.** A keeping watch holds the lines of all its markers, up to a million. It could drop those of a marker whose files are all sent.
+5. `crossflow status` counts a blocked file as "rejected" in its summary line, as it did before.

@@ -10,7 +10,7 @@ FLIGHT_LAYERS = [
     "mesh/bargaining base/coding base/crypto base/naming base/text base/wire",
     "mesh/allocation fleet/channel mesh/link base/file_system api/tenant_access transfer/format",
     "base/sqlite mesh/control mesh/forwarding satellite/spool",
-    "fleet/documents migration/spool_format_1 transfer/source",
+    "fleet/documents migration/satellite_ids migration/spool_format_1 transfer/source",
     "fleet/commands fleet/agent",
     "node/common",
     "api/common node/satellite",

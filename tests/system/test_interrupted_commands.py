@@ -145,7 +145,7 @@ def test_change_is_refused_while_the_read_of_a_watched_file_hangs(fleet: LocalFl
     assert "nothing has changed" in result.stderr
 
 
-def test_change_is_rolled_back_if_a_thread_blocks_the_restart(fleet: LocalFleet) -> None:
+def test_change_succeeds_although_a_thread_blocks_the_restart(fleet: LocalFleet) -> None:
     operator = start_commanded_fleet(fleet)
     source, leased_path = fleet.nodes["source"], fleet.directory / "source/fleet/policy.1.tmp"
     leased_path.parent.mkdir(exist_ok=True)
@@ -155,8 +155,11 @@ def test_change_is_rolled_back_if_a_thread_blocks_the_restart(fleet: LocalFleet)
         fcntl.fcntl(leased_file, fcntl.F_SETLEASE, fcntl.F_RDLCK)  # Blocks the node's open() for 45 s.
         run_crossflow("policy", "set", TENANT, "--weight", "2", env=operator.environment)
         wait_until(lambda: fcntl.fcntl(leased_file, fcntl.F_GETLEASE) != fcntl.F_RDLCK)
-        assert "rolled back" in operator.run_command("set", "source", "log.level=debug", exit_code=1).stderr
+        command_id = operator.queue_command("set", "source", "spool_bytes=7000000")
+        wait_until(lambda: len(source.read_log_events("node_started")) == 2, timeout_s=35)
+    operator.run_command("result", command_id)
     assert source.read_log_events("process_restarting")
+    assert source.get_report()["spool"]["capacity_bytes"] == 7_000_000
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="no restart can end an uninterruptible wait")

@@ -98,9 +98,13 @@ struct ConfigurationTable::State {
   }
 };
 
-Result<> ConfigurationTable::read_file(const std::filesystem::path& path, const Reader& reader,
-                                       std::string_view overrides) {
+Result<> ConfigurationTable::read_file(const std::filesystem::path& path, const Reader& reader) {
   ASSIGN_OR_RETURN(const std::string text, read_text_file(path));
+  return read_text(path, text, reader, "");
+}
+
+Result<> ConfigurationTable::read_text(const std::filesystem::path& path, const std::string& text, const Reader& reader,
+                                       std::string_view overrides) {
   ASSIGN_OR_RETURN(toml::table root, parse_toml_text(path.string(), text));
   ASSIGN_OR_RETURN(const toml::table overriding, parse_toml_text("overrides", overrides));
   merge_toml_table(root, overriding);

@@ -22,8 +22,10 @@ class ConfigurationTable {
  public:
   using Reader = std::function<void(ConfigurationTable&)>;
 
-  /// The keys of the TOML text `overrides` replace those of the file.
-  static Result<> read_file(const std::filesystem::path& path, const Reader& reader, std::string_view overrides = "");
+  static Result<> read_file(const std::filesystem::path& path, const Reader& reader);
+  /// As read_file(), if `path` has the contents `text`. The keys of the TOML text `overrides` replace its own.
+  static Result<> read_text(const std::filesystem::path& path, const std::string& text, const Reader& reader,
+                            std::string_view overrides);
 
   /// Returns false if the table is absent.
   bool read_table(std::string_view key, const Reader& reader);

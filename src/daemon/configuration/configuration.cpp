@@ -224,10 +224,11 @@ void NetworkDriver::read_settings(ConfigurationTable& root, NodeConfiguration& c
 }
 
 Result<NodeConfiguration> load_node_configuration(const fs::path& path, NetworkDriver& driver,
-                                                  std::string_view overrides) {
+                                                  std::string_view overrides, std::optional<std::string> text) {
   NodeConfiguration configuration{.path = path};
-  RETURN_IF_ERROR(ConfigurationTable::read_file(
-      path, [&](ConfigurationTable& root) { read_root(root, configuration, driver); }, overrides));
+  ASSIGN_OR_RETURN(configuration.text, text ? std::move(*text) : read_text_file(path));
+  RETURN_IF_ERROR(ConfigurationTable::read_text(
+      path, configuration.text, [&](ConfigurationTable& root) { read_root(root, configuration, driver); }, overrides));
   // A certificate that was replaced under the same path also needs a restart.
   const CredentialFiles& files = configuration.credential_files;
   for (const auto& [key, file] :

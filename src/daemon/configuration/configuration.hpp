@@ -36,6 +36,7 @@ struct OperationsSettings {
 /// Every path is absolute.
 struct NodeConfiguration {
   std::filesystem::path path;
+  std::string text;  ///< Of the file.
   std::string state_directory;
   std::optional<std::string> state_mount_point;
   CredentialFiles credential_files;
@@ -72,8 +73,10 @@ class NetworkDriver {
 inline NetworkDriver udp_driver;
 
 /// Each error names the file and the key. The keys of the TOML text `overrides` replace those of the file.
+/// `text` replaces the contents of the file.
 Result<NodeConfiguration> load_node_configuration(const std::filesystem::path& path, NetworkDriver& driver = udp_driver,
-                                                  std::string_view overrides = "");
+                                                  std::string_view overrides = "",
+                                                  std::optional<std::string> text = std::nullopt);
 
 /// Checks what a running node waits for instead: that each host name resolves and each watched directory exists.
 Result<> check_configured_resources(const NodeConfiguration& configuration);

@@ -48,7 +48,7 @@ Result<RotatedKey> load_newest_key(const NodeConfiguration& configuration) {
     if (text.find(replacement_line) == std::string::npos) return {};
     ASSIGN_OR_RETURN(auto rotated, load_credentials({configuration.credential_files.ca_certificate, path, path}));
     if (newest.file_contents.empty() || rotated->get_identity().id > newest.credentials->get_identity().id)
-      newest = {std::move(rotated), text};
+      newest = {std::move(rotated), {}, text};
     return {};
   };
   Result<> failure;
@@ -78,6 +78,17 @@ Result<std::unique_ptr<Credentials>> load_current_credentials(const NodeConfigur
   return load_newest_key(configuration).map([](RotatedKey key) { return std::move(key.credentials); });
 }
 
+Result<PemCredentials> read_current_credentials(const NodeConfiguration& configuration) {
+  const CredentialFiles& files = configuration.credential_files;
+  ASSIGN_OR_RETURN(const RotatedKey key, load_newest_key(configuration));
+  PemCredentials pem{.certificate = key.file_contents, .private_key = key.file_contents};
+  ASSIGN_OR_RETURN(pem.ca_certificate, read_certificate_file(files.ca_certificate));
+  if (!key.file_contents.empty()) return pem;
+  ASSIGN_OR_RETURN(pem.certificate, read_certificate_file(files.certificate));
+  ASSIGN_OR_RETURN(pem.private_key, read_private_key_file(files.private_key));
+  return pem;
+}
+
 Result<> replicate_rotated_key(const NodeConfiguration& configuration) {
   ASSIGN_OR_RETURN(const RotatedKey key, load_newest_key(configuration));
   for (const std::string& path : get_copy_paths(configuration)) {
@@ -102,7 +113,8 @@ Result<RotatedKey> prepare_rotated_key(const NodeConfiguration& configuration, c
   ASSIGN_OR_RETURN(pem.ca_certificate, read_certificate_file(configuration.credential_files.ca_certificate));
   ASSIGN_OR_RETURN(pem.private_key, read_private_key_file(get_pending_path(configuration)));
   ASSIGN_OR_RETURN(std::unique_ptr<Credentials> credentials, make_credentials(pem));
-  return RotatedKey{std::move(credentials), format_replacement_line(*configured) + pem.private_key + pem.certificate};
+  return RotatedKey{std::move(credentials), pem,
+                    format_replacement_line(*configured) + pem.private_key + pem.certificate};
 }
 
 }  // namespace crossflow

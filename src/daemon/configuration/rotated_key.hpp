@@ -12,6 +12,9 @@ std::string select_rotated_key_path(const std::string& path, const CredentialFil
 /// certificate that is installed by hand thus overrules every earlier rotation.
 Result<std::unique_ptr<Credentials>> load_current_credentials(const NodeConfiguration& configuration);
 
+/// Returns the text of the same credentials.
+Result<PemCredentials> read_current_credentials(const NodeConfiguration& configuration);
+
 /// Keeps the rotated key both in operations.rotated_key_file and in the state directory, so that either may be lost.
 Result<> replicate_rotated_key(const NodeConfiguration& configuration);
 
@@ -20,6 +23,7 @@ Result<std::string> create_pending_key(const NodeConfiguration& configuration);
 
 struct RotatedKey {
   std::unique_ptr<Credentials> credentials;
+  PemCredentials pem;
   std::string file_contents;  ///< For operations.rotated_key_file.
 };
 

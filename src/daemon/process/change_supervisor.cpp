@@ -7,6 +7,7 @@ namespace crossflow {
 namespace {
 
 constexpr const char* kOverridesFileName = "/settings.toml";
+constexpr std::size_t kReportedWarningCount = 3;
 constexpr Duration kMinTimeout = 1s;
 constexpr Duration kMaxTimeout = 24h;
 
@@ -28,7 +29,7 @@ Result<> check_same_node(const NodeIdentity& current, const NodeIdentity& next) 
                     next.name, to_string(current.role), current.name);
 }
 
-/// The restart within the process keeps the state directory. A new key is stored for the running configuration, so
+/// A trial keeps the state directory. A new key is stored for the running configuration, so
 /// the next start must look for it in the same file, and for the same certificate.
 Result<> check_same_paths(const NodeConfiguration& running, const NodeConfiguration& next, bool is_key_change) {
   for (const auto& [key, is_changed] :
@@ -89,20 +90,67 @@ bool can_transfer_all_contacts(const NodeConfiguration& source, const NodeConfig
          std::ranges::all_of(match_ports(source, target), [](const auto& port) { return port.has_value(); });
 }
 
+Result<std::unique_ptr<ChangeSupervisor>> ChangeSupervisor::open(const std::filesystem::path& configuration_path,
+                                                                 NetworkDriver& driver,
+                                                                 std::optional<RestartState> restart) {
+  auto supervisor = std::make_unique<ChangeSupervisor>(driver);
+  if (restart) {
+    supervisor->change_error_ = restart->change_error;
+    const Result<> result = supervisor->load_values(configuration_path, restart->values);
+    if (result && restart->has_trial) supervisor->change_ = restart->trial;
+    if (result) return supervisor;
+    supervisor->change_error_ = result.error().message;
+    if (restart->has_trial && supervisor->load_values(configuration_path, restart->trial.other_values))
+      return supervisor;
+  }
+  ASSIGN_OR_RETURN(supervisor->configuration_, load_node_configuration(configuration_path, driver));
+  const NodeConfiguration& configuration = supervisor->configuration_;
+  ASSIGN_OR_RETURN(supervisor->credentials_, load_node_credentials(configuration));
+  supervisor->values_ = {.text = configuration.text, .startup_values = configuration.startup_values};
+  ASSIGN_OR_RETURN(supervisor->values_.credentials, read_current_credentials(configuration));
+  return supervisor;
+}
+
+Result<> ChangeSupervisor::load_values(const std::filesystem::path& configuration_path, StartValues values) {
+  const auto load_text = [&](const std::string& text) {
+    return load_node_configuration(configuration_path, driver_, format_overrides(values.overrides), text);
+  };
+  ASSIGN_OR_RETURN(configuration_, load_text(values.text));
+  ASSIGN_OR_RETURN(credentials_, make_credentials(values.credentials));
+  configuration_.startup_values = values.startup_values;
+  if (const auto reloaded =
+          values.reloaded_text.empty() ? std::nullopt : std::optional(load_text(values.reloaded_text));
+      reloaded && *reloaded) {
+    configuration_.node.transmit_start = (*reloaded)->node.transmit_start;
+    configuration_.node.contacts = transfer_contacts(**reloaded, configuration_);
+  }
+  values_ = std::move(values);
+  return {};
+}
+
+RestartState ChangeSupervisor::prepare_restart() const {
+  const std::scoped_lock lock(mutex_);
+  RestartState state{.values = values_, .change_error = change_error_};
+  // A write that failed only in its last sync has still replaced the file.
+  if (!change_ || (trial_deadline_ && is_written_by(change_->path, change_->command_id))) return state;
+  state.values = change_->other_values;
+  if (trial_deadline_) {
+    state.rolled_back_command_id = change_->command_id;
+    state.trial_warnings = list_recent_log_lines(LogLevel::Warning, kReportedWarningCount, TimePoint::min());
+    return state;
+  }
+  state.has_trial = true;
+  state.trial = *change_;
+  state.trial.other_values = values_;
+  return state;
+}
+
 void ChangeSupervisor::prepare_start(const std::string& state_directory, TimePoint now) {
   overrides_path_ = state_directory + kOverridesFileName;
-  if (change_ && !change_->deadline) {
-    swap_change_values();
-    change_->deadline = now + change_->timeout;
-    status_ = {};
+  if (change_) {
+    trial_deadline_ = now + change_->timeout_ms * 1ms;
     return;
   }
-  // A write that failed only in its last sync has still replaced the file.
-  if (change_ && !is_written_by(change_->path, change_->command_id)) {
-    swap_change_values();
-    log_event(LogLevel::Error, "change_rolled_back", {{"command", fmt::format("{:016x}", change_->command_id)}});
-  }
-  change_.reset();
   status_ = ignore_error(ErrorCode::NotFound, apply_stored_overrides()).map_error([&](const Error& error) {
     return Error{error.code, fmt::format("the node ignores {}: {}", overrides_path_, error.message)};
   });
@@ -110,10 +158,10 @@ void ChangeSupervisor::prepare_start(const std::string& state_directory, TimePoi
 }
 
 Result<> ChangeSupervisor::store_missing_overrides(const std::string& state_directory) const {
-  if (std::error_code error; overrides_.empty() || !std::filesystem::is_directory(state_directory, error) ||
+  if (std::error_code error; values_.overrides.empty() || !std::filesystem::is_directory(state_directory, error) ||
                              get_posix_file_system().has_path(overrides_path_).value_or(true))
     return {};
-  return replace_file(get_posix_file_system(), overrides_path_, as_byte_view(format_overrides(overrides_)))
+  return replace_file(get_posix_file_system(), overrides_path_, as_byte_view(format_overrides(values_.overrides)))
       .map_error([](const Error& error) {
         return Error{error.code, "the next start loses the values of 'fleet set': " + error.message};
       });
@@ -124,21 +172,15 @@ Result<> ChangeSupervisor::apply_stored_overrides() {
   const Result<bool> has_file = get_posix_file_system().has_path(overrides_path_);
   if (!has_file.value_or(false)) return {};
   ASSIGN_OR_RETURN(SettingOverrides stored, read_text(overrides_path_).and_then(parse_overrides));
-  if (stored == overrides_) return {};
+  if (stored == values_.overrides) return {};
   ASSIGN_OR_RETURN(configuration_, load_node_configuration(configuration_.path, driver_, format_overrides(stored)));
-  overrides_ = std::move(stored);
+  values_ = {configuration_.text, "", std::move(stored), configuration_.startup_values, values_.credentials};
   return {};
-}
-
-void ChangeSupervisor::swap_change_values() {
-  std::swap(configuration_, change_->configuration);
-  std::swap(overrides_, change_->overrides);
-  if (change_->credentials) std::swap(credentials_, change_->credentials);
 }
 
 bool ChangeSupervisor::needs_restart(TimePoint now) const {
   const std::scoped_lock lock(mutex_);
-  return change_ && now >= change_->deadline.value_or(now);
+  return change_ && now >= trial_deadline_.value_or(now);
 }
 
 bool ChangeSupervisor::handle_start_failure(const Error& error) {
@@ -154,27 +196,25 @@ Result<> ChangeSupervisor::get_status() const {
 
 Result<NodeConfiguration> ChangeSupervisor::load_configuration() const {
   const std::scoped_lock lock(mutex_);
-  return load_node_configuration(configuration_.path, driver_, format_overrides(overrides_));
+  return load_node_configuration(configuration_.path, driver_, format_overrides(values_.overrides));
 }
 
-Result<> ChangeSupervisor::reload_pending_change() {
+void ChangeSupervisor::record_reload(const NodeConfiguration& changed, bool is_complete) {
   const std::scoped_lock lock(mutex_);
-  if (!change_) return {};
-  ASSIGN_OR_RETURN(const NodeConfiguration changed,
-                   load_node_configuration(configuration_.path, driver_, format_overrides(change_->overrides)));
-  NodeSettings& settings = change_->configuration.node;
-  settings.transmit_start = changed.node.transmit_start;
-  settings.contacts = transfer_contacts(changed, change_->configuration);
-  return {};
+  values_.reloaded_text = changed.text;
+  if (change_) change_->other_values.reloaded_text = changed.text;
+  if (!is_complete) return;
+  values_.text = changed.text;
+  values_.startup_values = changed.startup_values;
 }
 
 Result<> ChangeSupervisor::request_settings_change(std::uint64_t command_id, const SettingOverrides& changes,
                                                    Duration timeout) {
   const std::scoped_lock lock(mutex_);
-  PendingChange change{.command_id = command_id, .timeout = timeout, .path = overrides_path_, .overrides = overrides_};
-  for (const auto& [key, value] : changes) RETURN_IF_ERROR(set_override(change.overrides, key, value));
-  change.contents = format_overrides(change.overrides);
-  return request_change(std::move(change));
+  PendingChange change{.command_id = command_id, .path = overrides_path_, .other_values = values_};
+  for (const auto& [key, value] : changes) RETURN_IF_ERROR(set_override(change.other_values.overrides, key, value));
+  change.contents = format_overrides(change.other_values.overrides);
+  return request_change(std::move(change), timeout);
 }
 
 Result<> ChangeSupervisor::request_key_change(std::uint64_t command_id, const std::string& certificate_pem,
@@ -182,32 +222,34 @@ Result<> ChangeSupervisor::request_key_change(std::uint64_t command_id, const st
   const std::scoped_lock lock(mutex_);
   ASSIGN_OR_RETURN(RotatedKey key, prepare_rotated_key(configuration_, certificate_pem));
   return request_change({.command_id = command_id,
-                         .timeout = timeout,
                          .path = configuration_.operations.rotated_key_file,
                          .contents = std::move(key.file_contents),
-                         .overrides = overrides_,
-                         .credentials = std::move(key.credentials)});
+                         .other_values = {.overrides = values_.overrides, .credentials = std::move(key.pem)}},
+                        timeout);
 }
 
-Result<> ChangeSupervisor::request_change(PendingChange change) {
+Result<> ChangeSupervisor::request_change(PendingChange change, Duration timeout) {
   if (change_)
     return make_error(ErrorCode::Conflict, "the change of command {:016x} is not yet confirmed", change_->command_id);
-  if (change.timeout < kMinTimeout || change.timeout > kMaxTimeout) {
-    return make_error(ErrorCode::InvalidArgument, "the rollback timeout is {} s, expected {} to {}",
-                      change.timeout / 1s, kMinTimeout / 1s, kMaxTimeout / 1s);
+  if (timeout < kMinTimeout || timeout > kMaxTimeout) {
+    return make_error(ErrorCode::InvalidArgument, "the rollback timeout is {} s, expected {} to {}", timeout / 1s,
+                      kMinTimeout / 1s, kMaxTimeout / 1s);
   }
-  ASSIGN_OR_RETURN(change.configuration,
-                   load_node_configuration(configuration_.path, driver_, format_overrides(change.overrides)));
-  RETURN_IF_ERROR(
-      check_same_paths(configuration_, change.configuration, /*is_key_change=*/change.credentials != nullptr));
+  StartValues& values = change.other_values;
+  const bool is_key_change = change.path != overrides_path_;
+  ASSIGN_OR_RETURN(const NodeConfiguration next,
+                   load_node_configuration(configuration_.path, driver_, format_overrides(values.overrides)));
+  RETURN_IF_ERROR(check_same_paths(configuration_, next, is_key_change));
   // The restart applies the whole file, so it must also apply the certificates that the file names.
   const auto is_certificate_key = [](const std::string& key) { return key.starts_with("keys."); };
-  if (!change.credentials &&
-      std::ranges::any_of(list_restart_keys(configuration_, change.configuration), is_certificate_key)) {
-    ASSIGN_OR_RETURN(change.credentials, load_node_credentials(change.configuration));
+  if (!is_key_change && std::ranges::any_of(list_restart_keys(configuration_, next), is_certificate_key)) {
+    RETURN_IF_ERROR(load_node_credentials(next));
+    ASSIGN_OR_RETURN(values.credentials, read_current_credentials(next));
   }
-  if (change.credentials)
-    RETURN_IF_ERROR(check_same_node(credentials_->get_identity(), change.credentials->get_identity()));
+  ASSIGN_OR_RETURN(const std::unique_ptr<Credentials> credentials, make_credentials(values.credentials));
+  RETURN_IF_ERROR(check_same_node(credentials_->get_identity(), credentials->get_identity()));
+  values = {next.text, "", values.overrides, next.startup_values, values.credentials};
+  change.timeout_ms = timeout / 1ms;
   change.contents.insert(0, format_command_line(change.command_id));
   change_ = std::move(change);
   change_error_.clear();
@@ -217,9 +259,10 @@ Result<> ChangeSupervisor::request_change(PendingChange change) {
 Result<bool> ChangeSupervisor::confirm_change(std::uint64_t command_id, bool has_round_trip) {
   const std::scoped_lock lock(mutex_);
   if (change_ && change_->command_id == command_id) {
-    if (!change_->deadline || !has_round_trip) return false;
+    if (!trial_deadline_ || !has_round_trip) return false;
     const Result<> written = replace_file(get_posix_file_system(), change_->path, as_byte_view(change_->contents));
     if (written) change_.reset();
+    if (written) trial_deadline_.reset();
     if (!written) change_error_ = written.error().message;  // The next copy of the command repeats the write.
     return written.has_value();
   }

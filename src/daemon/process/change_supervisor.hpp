@@ -4,7 +4,7 @@
 #include <mutex>
 
 #include "daemon/configuration/configuration.hpp"
-#include "daemon/configuration/setting_overrides.hpp"
+#include "daemon/process/process_restart.hpp"
 
 namespace crossflow {
 
@@ -17,22 +17,29 @@ bool can_transfer_all_contacts(const NodeConfiguration& source, const NodeConfig
 /// crash or a power loss therefore restores a state that is known to be reachable. Thread-safe.
 class ChangeSupervisor {
  public:
-  /// prepare_start() replaces the contents of `configuration` and `credentials`.
-  ChangeSupervisor(NodeConfiguration& configuration, std::unique_ptr<Credentials>& credentials, NetworkDriver& driver)
-      : configuration_(configuration), credentials_(credentials), driver_(driver) {}
+  /// Without `restart`, or if that is unusable, it reads the files as a first start does.
+  static Result<std::unique_ptr<ChangeSupervisor>> open(const std::filesystem::path& configuration_path,
+                                                        NetworkDriver& driver, std::optional<RestartState> restart);
+  explicit ChangeSupervisor(NetworkDriver& driver) : driver_(driver) {}
 
-  /// Call it before each start of the node, while no other thread runs. It activates a requested change, or else ends
-  /// an unconfirmed one and applies the overrides that are stored in `state_directory`.
+  // A reload updates the configuration.
+  [[nodiscard]] NodeConfiguration& get_configuration() { return configuration_; }
+  [[nodiscard]] Credentials& get_credentials() { return *credentials_; }
+
+  /// Call it before the node starts. It starts the timeout of a trial, or else applies the overrides that are stored in
+  /// `state_directory`.
   void prepare_start(const std::string& state_directory, TimePoint now);
   [[nodiscard]] bool needs_restart(TimePoint now) const;
   /// Returns true if a change may have caused `error`, so that the node should start again.
   bool handle_start_failure(const Error& error);
+  /// Activates a requested change, or ends an unconfirmed one, for the next start.
+  [[nodiscard]] RestartState prepare_restart() const;
   /// Fails while the node ignores its stored overrides, or cannot store them.
   [[nodiscard]] Result<> get_status() const;
   /// Reads the configuration file with the overrides in effect.
   [[nodiscard]] Result<NodeConfiguration> load_configuration() const;
-  /// Reads the keys that a reload applies into the other configuration of a pending change, so that they outlast it.
-  Result<> reload_pending_change();
+  /// Makes a reload outlast each restart, and also a rollback. With `is_complete`, all keys of `changed` are in effect.
+  void record_reload(const NodeConfiguration& changed, bool is_complete);
 
   /// An empty value in `changes` removes the override of its key.
   Result<> request_settings_change(std::uint64_t command_id, const SettingOverrides& changes, Duration timeout);
@@ -42,33 +49,22 @@ class ChangeSupervisor {
   Result<bool> confirm_change(std::uint64_t command_id, bool has_round_trip);
 
  private:
-  struct PendingChange {
-    std::uint64_t command_id = 0;
-    Duration timeout{};
-    std::string path;  // The file that makes the change permanent, and its contents.
-    std::string contents;
-    // These hold the new values until the change is active, and then the previous ones.
-    NodeConfiguration configuration;
-    SettingOverrides overrides;
-    std::unique_ptr<Credentials> credentials;  // Null if they do not change.
-    OptionalTime deadline;                     // Set once the change is active.
-  };
-
-  Result<> request_change(PendingChange change);
-  void swap_change_values();
+  Result<> load_values(const std::filesystem::path& configuration_path, StartValues values);
+  Result<> request_change(PendingChange change, Duration timeout);
   Result<> apply_stored_overrides();
   /// Gives an adopted state directory the confirmed overrides that the node is running with.
   Result<> store_missing_overrides(const std::string& state_directory) const;
 
-  NodeConfiguration& configuration_;
-  std::unique_ptr<Credentials>& credentials_;
+  NodeConfiguration configuration_;
+  std::unique_ptr<Credentials> credentials_;
   NetworkDriver& driver_;
   mutable std::mutex mutex_;  // Guards the members below.
   std::string overrides_path_;
-  SettingOverrides overrides_;
+  StartValues values_;
   Result<> status_;
   std::optional<PendingChange> change_;
-  std::string change_error_;  // Of the latest change.
+  OptionalTime trial_deadline_;  // Set if change_ is active.
+  std::string change_error_;     // Of the latest change.
 };
 
 }  // namespace crossflow

@@ -13,7 +13,6 @@
 #include "daemon/process/change_supervisor.hpp"
 #include "daemon/process/fleet_routes.hpp"
 #include "daemon/process/metrics.hpp"
-#include "daemon/process/restart_watchdog.hpp"
 #include "daemon/process/state_directory.hpp"
 #include "daemon/runtime/clock.hpp"
 #include "daemon/runtime/event_loop.hpp"
@@ -53,17 +52,17 @@ void restrict_report(NodeReport& report, const ApiCaller& caller) {
 
 class Daemon {
  public:
-  /// A reload updates `configuration`. A stop signal sets `is_stopping`.
-  Daemon(NodeConfiguration& configuration, Credentials& credentials, const DaemonComponents& components,
-         StateDirectory& state_directory, ChangeSupervisor& change_supervisor, std::atomic<bool>& is_stopping)
-      : configuration_(configuration),
-        credentials_(credentials),
+  /// A stop signal sets `is_stopping`.
+  Daemon(const DaemonComponents& components, StateDirectory& state_directory, ChangeSupervisor& change_supervisor,
+         std::atomic<bool>& is_stopping)
+      : configuration_(change_supervisor.get_configuration()),
+        credentials_(change_supervisor.get_credentials()),
         components_(components),
         state_directory_(state_directory),
         change_supervisor_(change_supervisor),
         is_stopping_(is_stopping),
-        workers_(configuration.worker_thread_count.value_or(
-                     std::max(kOtherWorkerCount, kWorkerCountPerStore * configuration.store.locations.size())),
+        workers_(configuration_.worker_thread_count.value_or(
+                     std::max(kOtherWorkerCount, kWorkerCountPerStore * configuration_.store.locations.size())),
                  tasks_) {}
 
   /// Releases the threads that wait for the node. The members then stop in the reverse order of their declaration.
@@ -248,7 +247,6 @@ class Daemon {
       return make_error(ErrorCode::InvalidArgument, "{}: the ports have changed; restart the node",
                         changed.path.string());
     }
-    RETURN_IF_ERROR(change_supervisor_.reload_pending_change());
     const std::vector<PlannedContact> contacts = transfer_contacts(changed, configuration_);
     RETURN_IF_ERROR(tasks_.await_result<void>([&](TimePoint now) {
       configuration_.node.contacts = contacts;
@@ -260,6 +258,7 @@ class Daemon {
     }));
     std::vector<std::string> keys = list_restart_keys(configuration_, changed);
     if (!can_transfer_all_contacts(changed, configuration_)) keys.emplace_back("contacts");
+    change_supervisor_.record_reload(changed, /*is_complete=*/keys.empty());
     if (keys.empty()) return {};
     return make_error(ErrorCode::Conflict, "{}: restart the node to apply {}; all other keys are in effect",
                       changed.path.string(), fmt::join(keys, ", "));
@@ -303,34 +302,44 @@ class Daemon {
   std::optional<SignalListener> signal_listener_;
 };
 
-/// Builds the node anew whenever its state directory changes, so that it never mixes the state of two directories, and
-/// at the start and the rollback of each change.
-Result<> run_until_stop_signal(NodeConfiguration& configuration, std::unique_ptr<Credentials> credentials,
-                               const DaemonComponents& components) {
+/// Restarts whenever the state directory changes, so that the node never mixes the state of two directories, and at the
+/// start and the rollback of each change.
+Result<> run_node(ChangeSupervisor& change_supervisor, const DaemonComponents& components,
+                  const std::optional<RestartState>& restart) {
+  const NodeConfiguration& configuration = change_supervisor.get_configuration();
   std::optional<StateBinding> binding;
-  if (credentials->get_identity().role == Role::Satellite)
+  if (change_supervisor.get_credentials().get_identity().role == Role::Satellite)
     binding.emplace(get_state_binding_path(configuration.path), configuration.state_directory);
   StateDirectory state_directory(configuration.state_directory, list_state_mount_points(configuration),
-                                 std::move(binding));
-  if (const Result<>& status = state_directory.get_status(); !status && status.error().code == ErrorCode::Conflict)
+                                 std::move(binding), restart && restart->has_locked_state_directory);
+  if (const Result<>& status = state_directory.get_status();
+      !restart && !status && status.error().code == ErrorCode::Conflict)
     return status;
-  ChangeSupervisor change_supervisor(configuration, credentials, components.network_driver);
-  for (std::atomic<bool> is_stopping = false; !is_stopping;) {
-    change_supervisor.prepare_start(state_directory.get_access_path(), TimePoint::clock::now());
-    configure_log(configuration.log);
+  change_supervisor.prepare_start(state_directory.get_access_path(), TimePoint::clock::now());
+  configure_log(configuration.log);
+  if (restart && restart->rolled_back_command_id != 0) {
+    log_event(LogLevel::Error, "change_rolled_back",
+              {{"command", fmt::format("{:016x}", restart->rolled_back_command_id)},
+               {"trial_warnings", fmt::format("{}", fmt::join(restart->trial_warnings, "; "))}});
+  }
+  const auto restart_process = [&] {
+    RestartState state = change_supervisor.prepare_restart();
+    state.has_locked_state_directory = state_directory.was_locked();
+    return execute_restart(state);
+  };
+  std::atomic<bool> is_stopping = false;
+  {
     std::jthread watchdog;  // Outlives the daemon, whose destructor waits for its threads.
-    Daemon daemon(configuration, *credentials, components, state_directory, change_supervisor, is_stopping);
+    Daemon daemon(components, state_directory, change_supervisor, is_stopping);
     Result<> result = daemon.run();
     if (!result && !change_supervisor.handle_start_failure(result.error())) return result;
-    if (!is_stopping) watchdog = start_restart_watchdog();
+    if (!is_stopping) watchdog = start_restart_watchdog(restart_process);
   }
-  return {};
+  return is_stopping ? Result<>() : tl::make_unexpected(restart_process());
 }
 
-Result<std::unique_ptr<Credentials>> load_supported_credentials(const NodeConfiguration& configuration,
-                                                                const DaemonComponents& components) {
-  ASSIGN_OR_RETURN(std::unique_ptr<Credentials> credentials, load_node_credentials(configuration));
-  if (const Role role = credentials->get_identity().role; !components.role_factories.contains(role)) {
+Result<> check_supported(const NodeConfiguration& configuration, Role role, const DaemonComponents& components) {
+  if (!components.role_factories.contains(role)) {
     return make_error(ErrorCode::InvalidArgument,
                       "{}: keys: this executable cannot run the certificate's role {}; run the node with crossflow",
                       configuration.path.string(), to_string(role));
@@ -341,7 +350,7 @@ Result<std::unique_ptr<Credentials>> load_supported_credentials(const NodeConfig
                       "{}: this executable runs no baselines; remove the keys routing and coding",
                       configuration.path.string());
   }
-  return credentials;
+  return {};
 }
 
 }  // namespace
@@ -354,12 +363,16 @@ std::vector<std::string> list_state_mount_points(const NodeConfiguration& config
 Result<> run_daemon(const std::filesystem::path& configuration_path, const DaemonComponents& components) {
   block_control_signals();
   adapt_to_resource_limits();
-  ASSIGN_OR_RETURN(NodeConfiguration configuration,
-                   load_node_configuration(configuration_path, components.network_driver));
+  const std::optional<RestartState> restart = take_restart_state();
+  ASSIGN_OR_RETURN(const std::unique_ptr<ChangeSupervisor> change_supervisor,
+                   ChangeSupervisor::open(configuration_path, components.network_driver, restart));
+  const NodeConfiguration& configuration = change_supervisor->get_configuration();
   configure_log(configuration.log);
-  ASSIGN_OR_RETURN(std::unique_ptr<Credentials> credentials, load_supported_credentials(configuration, components));
+  if (!restart)
+    RETURN_IF_ERROR(
+        check_supported(configuration, change_supervisor->get_credentials().get_identity().role, components));
   start_log_thread();
-  Result<> result = run_until_stop_signal(configuration, std::move(credentials), components);
+  Result<> result = run_node(*change_supervisor, components, restart);
   flush_log();
   return result;
 }
@@ -368,8 +381,8 @@ Result<std::string> check_daemon_configuration(const std::filesystem::path& conf
                                                const DaemonComponents& components) {
   ASSIGN_OR_RETURN(const NodeConfiguration configuration,
                    load_node_configuration(configuration_path, components.network_driver));
-  ASSIGN_OR_RETURN(const std::unique_ptr<Credentials> credentials,
-                   load_supported_credentials(configuration, components));
+  ASSIGN_OR_RETURN(const std::unique_ptr<Credentials> credentials, load_node_credentials(configuration));
+  RETURN_IF_ERROR(check_supported(configuration, credentials->get_identity().role, components));
   RETURN_IF_ERROR(check_configured_resources(configuration));
   const NodeIdentity& identity = credentials->get_identity();
   std::string warnings;

@@ -10,15 +10,14 @@
 #include "daemon/process/boot_time.hpp"
 #include "daemon/process/state_directory.hpp"
 #include "daemon/runtime/log.hpp"
+#include "migration/satellite_ids/legacy_ids.hpp"
 #include "satellite/spool/pack_store.hpp"
 #include "satellite/spool/spool_identity.hpp"
 
 namespace crossflow {
 namespace {
 
-/// Up to 0.2.0, the record's first line is the contents of this file. The first start converts the record.
-constexpr const char* kLegacyIdFileName = "/state.id";
-/// The last line of a record that names a spool. Without it, the record can name only the contents of that file.
+/// The last line of a record that names a spool. Without it, the record can have the ID of read_legacy_state_id().
 constexpr std::string_view kSpoolRecordMarker = "spool";
 
 std::string get_adoption_request_path(const std::string& state_directory) {
@@ -145,17 +144,11 @@ std::string StateBinding::read_spool_id() const {
   return id ? fmt::format("{:016x}", *id) : "";
 }
 
-std::string StateBinding::read_legacy_id() const {
-  std::string id;
-  std::ifstream(state_directory_ + kLegacyIdFileName) >> id;
-  return id;
-}
-
 bool StateBinding::has_spool_of(const Record& record) const {
   const auto ids = list_spool_ids(get_posix_file_system(), get_spool_directory(state_directory_));
   return read_spool_id() == record.spool_id ||
          (ids && std::ranges::count(*ids, parse_spool_name(record.spool_id)) > 0) ||
-         (record.may_name_legacy_id && read_legacy_id() == record.spool_id);
+         (record.may_name_legacy_id && read_legacy_state_id(state_directory_) == record.spool_id);
 }
 
 std::optional<StateBinding::Record> StateBinding::read_record() const {

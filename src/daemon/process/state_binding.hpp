@@ -55,7 +55,6 @@ class StateBinding {
   [[nodiscard]] std::string find_separate_mount_point() const;
   /// Returns "" until the spool has been opened for the first time.
   [[nodiscard]] std::string read_spool_id() const;
-  [[nodiscard]] std::string read_legacy_id() const;
   [[nodiscard]] bool has_spool_of(const Record& record) const;
   [[nodiscard]] bool has_entry(std::string_view name) const;
 

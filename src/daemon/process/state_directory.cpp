@@ -33,8 +33,9 @@ std::vector<std::string> list_required_mount_points(const std::string& table_pat
 }
 
 StateDirectory::StateDirectory(std::string path, std::vector<std::string> mount_points,
-                               std::optional<StateBinding> binding)
+                               std::optional<StateBinding> binding, bool was_locked)
     : path_(std::move(path)), mount_points_(std::move(mount_points)), binding_(std::move(binding)) {
+  if (was_locked) locked_identity_.emplace();
   refresh_lock();
 }
 

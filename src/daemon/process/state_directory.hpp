@@ -15,8 +15,10 @@ std::vector<std::string> list_required_mount_points(const std::string& table_pat
 class StateDirectory {
  public:
   /// The directory is used only while a volume is mounted at each of `mount_points`. A node whose state
-  /// cannot be replaced also has a `binding`.
-  StateDirectory(std::string path, std::vector<std::string> mount_points, std::optional<StateBinding> binding = {});
+  /// cannot be replaced also has a `binding`. With `was_locked`, from before a restart, it creates no missing
+  /// directory.
+  StateDirectory(std::string path, std::vector<std::string> mount_points, std::optional<StateBinding> binding = {},
+                 bool was_locked = false);
 
   /// Checks the lock, and tries to acquire a missing one. Returns true if the node must load its state again.
   bool refresh_lock();
@@ -26,6 +28,7 @@ class StateDirectory {
   [[nodiscard]] const Result<>& get_status() const { return status_; }
   /// Fails also while the node works with another directory than before.
   [[nodiscard]] const Result<>& get_fault() const { return status_ ? binding_status_ : status_; }
+  [[nodiscard]] bool was_locked() const { return locked_identity_.has_value(); }
   /// While writes would reach the wrong volume or another node's state, returns a path at which every operation fails.
   [[nodiscard]] std::string get_access_path() const;
 

@@ -4,7 +4,6 @@
 #include "daemon/configuration/rotated_key.hpp"
 #include "daemon/process/change_supervisor.hpp"
 #include "daemon/process/daemon.hpp"
-#include "daemon/process/restart_watchdog.hpp"
 #include "daemon/process/state_binding.hpp"
 #include "daemon/process/state_directory.hpp"
 #include "fleet/documents/signed_document.hpp"

@@ -73,12 +73,11 @@ tl::expected<std::string, DeferralCause> find_covering_marker(const WatchSetting
 
 }  // namespace
 
-tl::expected<CompletionStatement, DeferralCause> find_statement(const WatchSettings& settings,
-                                                                const ChecksumMarkers& checksums,
-                                                                FingerprintIndex& declarations, const std::string& name,
-                                                                const struct stat& status) {
-  if (declarations.mark_fingerprint(compute_fingerprint(name, status)) != nullptr)
-    return CompletionStatement{"it was declared finished"};
+tl::expected<CompletionStatement, DeferralCause> find_producer_statement(const WatchSettings& settings,
+                                                                         const ChecksumMarkers& checksums,
+                                                                         FingerprintIndex& records,
+                                                                         const std::string& name,
+                                                                         const struct stat& status) {
   CompletionStatement statement;
   for (const auto& [marker_name, hash] : checksums.list_listings(name)) {
     if (!read_entry_status(settings, marker_name)) continue;
@@ -98,7 +97,7 @@ tl::expected<CompletionStatement, DeferralCause> find_statement(const WatchSetti
                      "touch it, or run 'crossflow fleet send-watched'");
   }
   if (settings.completion == CompletionMode::Marker) {
-    const auto marker_name = find_covering_marker(settings, declarations, name);
+    const auto marker_name = find_covering_marker(settings, records, name);
     if (!marker_name && !is_marker) return tl::make_unexpected(marker_name.error());
     if (marker_name) statement = {"it has the marker " + *marker_name, {}, *marker_name};
   }

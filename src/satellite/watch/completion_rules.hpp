@@ -13,10 +13,11 @@ struct DeferralCause {
 };
 
 /// `status` is that of a regular file that is not ignored. A marker counts as finished, whatever its files do.
-/// `declarations` has the files of `fleet send-watched`, and the markers that have been ahead of the clock.
-tl::expected<CompletionStatement, DeferralCause> find_statement(const WatchSettings& settings,
-                                                                const ChecksumMarkers& checksums,
-                                                                FingerprintIndex& declarations, const std::string& name,
-                                                                const struct stat& status);
+/// `records` keeps the markers that have been ahead of the clock.
+tl::expected<CompletionStatement, DeferralCause> find_producer_statement(const WatchSettings& settings,
+                                                                         const ChecksumMarkers& checksums,
+                                                                         FingerprintIndex& records,
+                                                                         const std::string& name,
+                                                                         const struct stat& status);
 
 }  // namespace crossflow

@@ -1,7 +1,7 @@
 #include "satellite/watch/sent_files.hpp"
 
 #include "daemon/runtime/log.hpp"
-#include "satellite/watch/legacy_file_id.hpp"
+#include "migration/satellite_ids/legacy_ids.hpp"
 
 namespace crossflow {
 namespace {

@@ -2,18 +2,15 @@
 
 #include <sys/inotify.h>
 
-#include <set>
-
 #include "api/common/guarded_file.hpp"
 #include "api/common/trusted_path.hpp"
 #include "base/naming/names.hpp"
 #include "daemon/runtime/log.hpp"
 #include "daemon/runtime/worker_pool.hpp"
-#include "satellite/watch/completion_rules.hpp"
 #include "satellite/watch/entry_rules.hpp"
-#include "satellite/watch/pending_receipts.hpp"
-#include "satellite/watch/sent_files.hpp"
+#include "satellite/watch/finished_directories.hpp"
 #include "satellite/watch/tree_monitor.hpp"
+#include "satellite/watch/watch_records.hpp"
 
 namespace crossflow {
 namespace {
@@ -33,13 +30,6 @@ constexpr Duration kMaxStatedSettleTime = 1s;
 /// A marker is read after this fraction of the settle time, and so before the files that arrive with it are checked.
 constexpr int kMarkerSettleDivisor = 4;
 constexpr Duration kRootCheckInterval = 1s;
-
-struct WatchRecords {
-  SentFiles sent_files;
-  PendingReceipts receipts;
-  FingerprintIndex declarations;  ///< See find_statement().
-  ChecksumMarkers checksums;
-};
 
 /// A scan adds the entries that need work to pending_. check_entry() decides each one from the disk and the records,
 /// once it has been unchanged for the settle time.
@@ -93,18 +83,12 @@ class WatchSession {
     const std::optional<TreeMonitor::Changes> changes = monitor_.read_changes();
     if (!changes) {
       log_event(LogLevel::Warning, "watch_events_dropped", {{"directory", settings_.directory}});
-      renamed_directories_.clear();
+      directories_.forget_renames();
       return false;
     }
     for (const auto& [name, mask] : *changes) {
       scan_entry(name, /*is_rewritten=*/(mask & IN_CLOSE_WRITE) != 0);
-      if ((mask & (IN_CREATE | IN_MOVED_TO)) == 0 || name.find(kRemovalPrefix) != std::string::npos) continue;
-      // A producer that adds an entry still uses its directories.
-      for (std::string_view parent = name; !parent.empty(); parent = get_parent_name(parent))
-        renamed_directories_.erase(std::string(parent));
-      if (settings_.removes_files && settings_.completion == CompletionMode::Rename &&
-          mask == (IN_MOVED_TO | IN_ISDIR) && has_entry_within(pending_, name, name))
-        renamed_directories_.insert(name);
+      directories_.record_change(name, mask, /*has_files=*/has_entry_within(pending_, name, name));
     }
     return true;
   }
@@ -113,7 +97,7 @@ class WatchSession {
     has_skipped_files_ = false;
     if (!settings_.removes_files) {
       const Result<std::set<std::string>> failed_names = list_failed_names(environment_, settings_.tenant);
-      damaged_names_ = failed_names.value_or(damaged_names_);
+      records_.damaged_names = failed_names.value_or(records_.damaged_names);
       awaits_spool_ = !failed_names;
     }
     std::ignore = records_.declarations.write_missing_entries();
@@ -125,9 +109,8 @@ class WatchSession {
     for (const std::string& name : status_.list_names()) {
       if (!read_entry_status(settings_, name)) status_.erase_entry(name);
     }
-    const auto is_absent = [&](const std::string& name) { return !read_entry_status(settings_, name); };
-    std::erase_if(renamed_directories_, is_absent);
-    std::erase_if(content_hashes_, [&](const auto& entry) { return is_absent(entry.first); });
+    directories_.erase_absent_directories();
+    std::erase_if(content_hashes_, [&](const auto& entry) { return !read_entry_status(settings_, entry.first); });
   }
 
   Result<std::size_t> scan_and_declare_files(const DeclarationRequest& request) {
@@ -150,7 +133,6 @@ class WatchSession {
       status_.erase_entry(name);
       status_.erase_entries(name + '/');
       records_.checksums.erase_absent_markers(name);
-      renamed_directories_.erase(name);
       return !name.empty();
     }
     status_.erase_entry(get_parent_name(name));  // That directory is not empty.
@@ -197,41 +179,15 @@ class WatchSession {
   /// Records the reason if a file waits. It also keeps the file's records through the next sweep.
   bool needs_check(const std::string& name, const struct stat& status) {
     if (!S_ISREG(status.st_mode) || find_path_before_removal(name)) return true;
-    const bool is_unsent = !is_sent(name, status);
-    if (settings_.needs_checksums() && find_marker_target(settings_, name) && !find_checksum_marker(name, status))
+    const bool is_unsent = !records_.is_sent(name, status);
+    if (settings_.needs_checksums() && find_marker_target(settings_, name) &&
+        !records_.find_checksum_marker(name, status))
       return true;
     if (!is_unsent) return false;
-    const auto statement = find_any_statement(name, status);
+    const auto statement = records_.find_statement(name, status);
     if (statement || records_.sent_files.find_version(name, status)) return true;
     status_.record_entry(name, statement.error().state, statement.error().reason);
     return false;
-  }
-
-  /// Only the spool can show that a file is safe elsewhere, so the records never justify a removal.
-  bool is_sent(const std::string& name, const struct stat& status) {
-    const bool is_lost = detect_loss(name, status);
-    return records_.sent_files.has_file(name, status) && !settings_.removes_files && !is_lost &&
-           !damaged_names_.contains(name);
-  }
-
-  bool detect_loss(const std::string& name, const struct stat& status) {
-    const std::optional<SentVersion> version = records_.sent_files.find_version(name, status);
-    return version && records_.receipts.detect_loss(version->file_id);
-  }
-
-  bool is_declared(const std::string& name, const struct stat& status) {
-    return records_.declarations.mark_fingerprint(compute_fingerprint(name, status)) != nullptr;
-  }
-
-  tl::expected<CompletionStatement, DeferralCause> find_any_statement(const std::string& name,
-                                                                      const struct stat& status) {
-    return find_statement(settings_, records_.checksums, records_.declarations, name, status);
-  }
-
-  /// Returns nullptr unless this version has been read.
-  ChecksumMarker* find_checksum_marker(const std::string& name, const struct stat& status) {
-    ChecksumMarker* const marker = records_.checksums.find_marker(name);
-    return marker != nullptr && marker->fingerprint == compute_fingerprint(name, status) ? marker : nullptr;
   }
 
   void add_entry(const std::string& name, const struct stat& status, bool is_rewritten = false) {
@@ -245,6 +201,7 @@ class WatchSession {
       entry->second.is_rewritten = true;
       entry->second.fingerprint.reset();
       content_hashes_.erase(name);
+      if (ChecksumMarker* const marker = records_.checksums.find_marker(name)) marker->fingerprint = {};
     }
     records_.checksums.start_submission(name);
     restart_if_changed(entry, status);
@@ -278,16 +235,17 @@ class WatchSession {
       return restore_name(entry, *original);
     const std::optional<std::string> target = find_marker_target(settings_, name);
     if (target && !std::exchange(entry->second.has_scanned_files, true)) return scan_files(entry, *status, *target);
-    if (!entry->second.is_rewritten && is_sent(name, *status)) return erase_entry(entry);
+    if (!entry->second.is_rewritten && records_.is_sent(name, *status)) return erase_entry(entry);
 
     const auto file = std::make_shared<WatchedFile>(name, *status);
     file->sent_version = records_.sent_files.find_version(name, *status);
-    const auto statement = find_any_statement(name, *status);
+    const auto statement = records_.find_statement(name, *status);
     if (!statement && !file->sent_version) return defer_entry(entry, statement.error());
     if (statement) file->statement = *statement;
     // A marker goes last, so that it still exists after a restart for the files that remain.
-    if (ChecksumMarker* const marker = find_checksum_marker(name, *status)) {
-      if (const ChecksumLine* const awaited = is_declared(name, *status) ? nullptr : find_awaited_file(*marker)) {
+    if (ChecksumMarker* const marker = records_.find_checksum_marker(name, *status)) {
+      if (const ChecksumLine* const awaited =
+              records_.is_declared(name, *status) ? nullptr : find_awaited_file(*marker)) {
         if (pending_.contains(awaited->name)) return erase_entry(entry);  // Its end adds the marker again.
         if (!file->sent_version || settings_.removes_files)
           return defer_entry(entry, {EntryState::Blocked, fmt::format("it waits for {}", awaited->name)});
@@ -326,12 +284,12 @@ class WatchSession {
     const std::string& name = entry->first;
     if (!settings_.needs_checksums()) {
       scan_entry(target);
-    } else if (!find_checksum_marker(name, status)) {
+    } else if (!records_.find_checksum_marker(name, status)) {
       if (const Result<> result = records_.checksums.load_marker(name); result) {
         for (const ChecksumLine& file : records_.checksums.find_marker(name)->files) scan_entry(file.name);
       } else if (records_.sent_files.has_file(name, status)) {
         records_.checksums.add_empty_marker(name, compute_fingerprint(name, status));  // Another mode has sent it.
-      } else if (!is_declared(name, status) && records_.checksums.list_listings(name).empty()) {
+      } else if (!records_.is_declared(name, status) && records_.checksums.list_listings(name).empty()) {
         const bool is_incomplete = result.error().code == ErrorCode::Unavailable;
         return defer_entry(entry, {is_incomplete ? EntryState::Blocked : EntryState::Rejected,
                                    "it is no valid checksum marker: " + result.error().message});
@@ -348,7 +306,7 @@ class WatchSession {
       const std::optional<struct stat> status = read_entry_status(settings_, file.name);
       const std::optional<SentVersion> sent =
           status ? records_.sent_files.find_version(file.name, *status) : std::nullopt;
-      const bool is_taken = status ? sent && is_sent(file.name, *status) &&
+      const bool is_taken = status ? sent && records_.is_sent(file.name, *status) &&
                                          (sent->content_hash == file.hash || sent->content_hash == Digest{})
                                    : records_.checksums.has_record(file);
       if (!is_taken) return &file;
@@ -357,7 +315,7 @@ class WatchSession {
   }
 
   void start_submission(Entry entry, const std::shared_ptr<WatchedFile>& file) {
-    file->is_lost = detect_loss(file->name, file->status);
+    file->is_lost = records_.detect_loss(file->name, file->status);
     if (const auto known = content_hashes_.extract(file->name);
         known && known.mapped().first == entry->second.fingerprint)
       file->content_hash = known.mapped().second;
@@ -391,7 +349,7 @@ class WatchSession {
     if (status && restart_if_changed(entry, *status)) return records_.checksums.start_submission(name);
     if (status && outcome == WatchOutcome::Unstated) {
       // The check without the erased record finds the reason. A marker can also have been read meanwhile.
-      const auto statement = find_any_statement(name, *status);
+      const auto statement = records_.find_statement(name, *status);
       if (!statement || !file->statement || statement->hashes != file->statement->hashes) return;
       return defer_entry(entry, {EntryState::Blocked, "its contents differ from the SHA-256 that its marker lists"});
     }
@@ -402,12 +360,12 @@ class WatchSession {
     const std::string& name = file.name;
     is_delayed_ = false;
     if (outcome != WatchOutcome::Skipped) ++status_.accepted_count;
-    damaged_names_.erase(name);
+    records_.damaged_names.erase(name);
     status_.erase_entry(name);
     records_.declarations.erase_fingerprint(compute_fingerprint(name, file.status));
     records_.checksums.end_submission(name, file.content_hash);
     if (settings_.removes_files) {
-      remove_finished_directories(file);
+      directories_.remove_emptied_directories(file);
     } else if (file.sent_version) {
       if (outcome != WatchOutcome::Skipped) records_.receipts.add_file(file.sent_version->file_id);
       records_.sent_files.add_file(name, file.status, *file.sent_version);
@@ -416,27 +374,6 @@ class WatchSession {
     // A blocked file can have held its marker back.
     if (file.statement && file.statement->marker_name && !pending_.contains(*file.statement->marker_name))
       scan_entry(*file.statement->marker_name);
-  }
-
-  /// Removes the directories that the watch has emptied, within one that has a marker or has arrived by a rename.
-  void remove_finished_directories(const WatchedFile& file) {
-    std::string finished_name = find_marker_target(settings_, file.name).value_or("");
-    if (file.statement && file.statement->marker_name) {
-      const std::string target = find_marker_target(settings_, *file.statement->marker_name).value_or("");
-      if (!target.empty() && (finished_name.empty() || is_within(finished_name, target))) finished_name = target;
-    }
-    for (std::string parent = file.name; !parent.empty(); parent.resize(get_parent_name(parent).size())) {
-      if (renamed_directories_.contains(parent)) finished_name = parent;
-    }
-    if (finished_name.empty()) return;
-    const auto remove_parents = [&](std::string name) {
-      do name.resize(get_parent_name(name).size());
-      while (
-          is_within(name, finished_name) &&
-          remove_empty_directory(settings_, name, "the watch has emptied it, and " + finished_name + " is finished"));
-    };
-    for (const ChecksumLine& listed : file.listed_files) remove_parents(listed.name);
-    remove_parents(file.name);
   }
 
   void delay_submissions(const std::string& name, const Error& refusal, TimePoint now) {
@@ -458,7 +395,7 @@ class WatchSession {
     records_.checksums.end_submission(name, std::nullopt);
     // Unsent markers that list each other would otherwise add each other for ever.
     if (const auto status = records_.checksums.find_marker(name) ? read_entry_status(settings_, name) : std::nullopt;
-        status && !is_sent(name, *status))
+        status && !records_.is_sent(name, *status))
       return;
     for (const auto& [marker_name, hash] : records_.checksums.list_listings(name)) {
       if (!pending_.contains(marker_name)) scan_entry(marker_name);
@@ -486,14 +423,11 @@ class WatchSession {
   WatchStatus& status_;
   TreeMonitor& monitor_;
   WatchRecords& records_;
+  FinishedDirectories directories_{settings_};
   PendingEntries pending_;
   std::set<std::pair<TimePoint, std::string_view>> schedule_;  // The names are keys of pending_.
   /// The fingerprint and SHA-256 of each file that was read but not accepted, so that a retry need not read it.
   std::map<std::string, std::pair<Digest, Digest>> content_hashes_;
-  std::set<std::string> damaged_names_;  // Of the transfers whose spooled copy an original could replace.
-  /// The only use of an event's type: the disk does not show that a directory has arrived whole. It decides no file,
-  /// and a lost event leaves an empty directory.
-  std::set<std::string> renamed_directories_;
   std::size_t submission_count_ = 0;
   TimePoint resume_time_;
   bool has_skipped_files_ = false;
@@ -505,17 +439,6 @@ class WatchSession {
   WorkerPool workers_{kThreadCount, tasks_};
 };
 
-Result<WatchRecords> open_records(const WatchSettings& settings, const WatchEnvironment& environment) {
-  const std::string path = environment.index_directory + '/' + to_hex(compute_watch_digest(settings));
-  FileSystem& file_system = get_posix_file_system();
-  ASSIGN_OR_RETURN(SentFiles sent_files, SentFiles::open(path, environment.node_name));
-  ASSIGN_OR_RETURN(PendingReceipts receipts, PendingReceipts::open(path + ".receipts", settings.tenant, environment));
-  ASSIGN_OR_RETURN(FingerprintIndex declarations, FingerprintIndex::open(file_system, path + ".declared"));
-  ASSIGN_OR_RETURN(FingerprintIndex listed_files, FingerprintIndex::open(file_system, path + ".listed", 1));
-  return WatchRecords{std::move(sent_files), std::move(receipts), std::move(declarations),
-                      ChecksumMarkers(settings, std::move(listed_files))};
-}
-
 }  // namespace
 
 Result<> run_watch_session(const WatchSettings& settings, const WatchEnvironment& environment, WatchStatus& status,
@@ -524,7 +447,7 @@ Result<> run_watch_session(const WatchSettings& settings, const WatchEnvironment
   WatchSettings resolved = settings;
   ASSIGN_OR_RETURN(resolved.directory, resolve_trusted_links(settings.directory));
   ASSIGN_OR_RETURN(TreeMonitor monitor, TreeMonitor::open(resolved.directory));
-  ASSIGN_OR_RETURN(WatchRecords records, open_records(resolved, environment));
+  ASSIGN_OR_RETURN(WatchRecords records, WatchRecords::open(resolved, environment));
   std::optional<WatchSession> session;
   try {
     session.emplace(resolved, environment, status, monitor, records);

@@ -7,7 +7,7 @@
 #include "api/common/local_file.hpp"
 #include "base/crypto/sha256.hpp"
 #include "daemon/runtime/log.hpp"
-#include "satellite/watch/legacy_file_id.hpp"
+#include "migration/satellite_ids/legacy_ids.hpp"
 
 namespace crossflow {
 namespace {

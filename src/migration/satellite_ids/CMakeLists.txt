@@ -1,0 +1,1 @@
+crossflow_add_module(satellite_ids crossflow_crypto)

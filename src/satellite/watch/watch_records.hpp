@@ -1,0 +1,34 @@
+// What a watch knows about its files, beyond the tree itself. Each `name` is relative to the watched directory.
+#pragma once
+
+#include "satellite/watch/completion_rules.hpp"
+#include "satellite/watch/pending_receipts.hpp"
+#include "satellite/watch/sent_files.hpp"
+
+namespace crossflow {
+
+struct WatchRecords {
+  static Result<WatchRecords> open(const WatchSettings& settings, const WatchEnvironment& environment);
+
+  /// Only the spool can show that a file is safe elsewhere, so this is false for each file that is to be removed.
+  bool is_sent(const std::string& name, const struct stat& status);
+  bool detect_loss(const std::string& name, const struct stat& status);
+  bool is_declared(const std::string& name, const struct stat& status) {
+    return declarations.mark_fingerprint(compute_fingerprint(name, status)) != nullptr;
+  }
+  tl::expected<CompletionStatement, DeferralCause> find_statement(const std::string& name, const struct stat& status) {
+    if (is_declared(name, status)) return CompletionStatement{"it was declared finished"};
+    return find_producer_statement(settings, checksums, declarations, name, status);
+  }
+  /// Returns nullptr unless this version has been read.
+  ChecksumMarker* find_checksum_marker(const std::string& name, const struct stat& status);
+
+  const WatchSettings& settings;
+  SentFiles sent_files;
+  PendingReceipts receipts;
+  FingerprintIndex declarations;  ///< Of `fleet send-watched`. Also has the markers that have been ahead of the clock.
+  ChecksumMarkers checksums;
+  std::set<std::string> damaged_names;  ///< Of the transfers whose spooled copy an original could replace.
+};
+
+}  // namespace crossflow
