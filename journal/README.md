@@ -60,6 +60,7 @@ its paths; [the manual](../README.md#manual) describes today's. [`bugs`](bugs/) 
 - [Proving that a file is finished](unfinished-files.md)
 - [A watch takes a file on its producer's statement](watch-by-statement.md)
 - [Protected paths, and a service without private mounts](protected-paths-and-shared-mounts.md)
+- [A node restarts by `exec`](restart-by-exec.md)
 - [A node with a missing resource, and its tenants](degraded-nodes.md)
 - [A satellite under a real cgroup memory limit](memory-limit-of-a-cgroup.md)
 

@@ -109,4 +109,5 @@ the records, file IDs, status, `fleet send-watched` and the submission, which de
 2. **Fewer lines.** The five index files could be one table. `FileObservations` exists only to date `fleet send-watched`; a command that names the listed versions would replace it.
 3. **CPU.** The watch examines the events of its own removals, and syncs its records for each batch of listed files. Neither has been profiled.
 4. **Memory.** A keeping watch holds the lines of all its markers, up to a million. It could drop those of a marker whose files are all sent.
-5. `crossflow status` counts a blocked file as "rejected" in its summary line, as it did before.
+5. A producer that writes in place under a name that it has renamed before gets a partial file sent with `rename`, as in 0.3.0. Only `observed` had noticed that.
+6. `crossflow status` counts a blocked file as "rejected" in its summary line, as it did before.

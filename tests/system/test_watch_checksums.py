@@ -2,6 +2,7 @@
 
 import hashlib
 import os
+import random
 import signal
 import subprocess
 
@@ -225,3 +226,26 @@ def test_upgrade_of_a_watch_without_a_mode_sends_each_file_once(fleet, commit, h
     wait_until(lambda: {transfer["state"] for transfer in list_transfers(source)} == {"acknowledged"})
     assert [path.name for path in set(fleet.store_directory.glob(f"{TENANT}/*/*")) - release_paths] == ["third"]
     assert source.get_faults() == {}
+
+
+@pytest.mark.parametrize("removes_files", [True, False])
+def test_crashes_strand_and_repeat_no_listed_file(fleet, removes_files):
+    source, directory = add_watching_source(fleet, completion="checksum", move=removes_files)
+    fleet.start_nodes()
+    generator, expected = random.Random(1), {}
+    for pass_index in range(12):
+        files = {f"{pass_index}/{index}": generator.randbytes(generator.choice([10, 300_000])) for index in range(40)}
+        lines = (f"{hashlib.sha256(contents).hexdigest()}  ../{name}\n" for name, contents in files.items())
+        files[f"{pass_index}/SHA256SUMS"] = "".join(lines).encode()
+        (directory / str(pass_index)).mkdir()
+        for name in generator.sample(list(files), len(files)):
+            (directory / name).write_bytes(files[name])
+        expected |= files
+        wait_until(lambda: any(transfer["name"] in files for transfer in list_transfers(source)), interval_s=0.002)
+        source.stop(signal.SIGKILL)
+        source.start()
+    wait_for_watch(source, directory)
+    wait_until(lambda: [transfer["state"] for transfer in list_transfers(source)] == ["acknowledged"] * len(expected))
+    transfers = list_transfers(source)
+    assert {transfer["name"]: fleet.get_release_path(transfer).read_bytes() for transfer in transfers} == expected
+    assert any(path.is_file() for path in directory.rglob("*")) != removes_files
