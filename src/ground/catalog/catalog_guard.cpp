@@ -28,6 +28,11 @@ CatalogGuard::CatalogGuard(const CatalogSettings& settings, TransactionGroup& tr
 
 void CatalogGuard::set_known_stores(const KnownStores& known, bool is_urgent, WallTime now) {
   const std::lock_guard lock(mutex_);
+  // The sessions of earlier epochs are sealed, so a later head of one can only be one that a restore has lost.
+  for (const auto& [identity, heads] : subtract_known_stores(known, known_)) {
+    for (const auto& [session, number] : heads)
+      is_urgent |= state_ && get_session_epoch(get_session_id(session)) < state_->epoch;
+  }
   if (is_urgent) ++urgent_count_;
   known_ = known;
   wall_time_ = now;

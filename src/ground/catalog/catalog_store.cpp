@@ -302,7 +302,8 @@ Result<LedgerRecord> CatalogStore::cancel_file(const DeliveryKey& key) {
 Result<> CatalogStore::cancel_product(const FileKey& product) {
   RETURN_IF_ERROR(validate_file_key(product));
   Offer offer{.proposal = {.record = {{product}}, .is_product = true}};
-  RETURN_IF_ERROR(decide_offers({&offer, 1}, std::nullopt)[0]);
+  const std::vector<Result<LedgerRecord>> records = decide_offers({&offer, 1}, std::nullopt);
+  RETURN_IF_ERROR(records[0]);
   // No file of the product gets a claim any more. A recovery cannot tell whether an earlier claim has won, so each of
   // those needs a later one. While the catalog recovers, it can lack them.
   ASSIGN_OR_RETURN(

@@ -201,6 +201,7 @@ Result<SealedJournal> seal_journal(BlobStore& store, const SessionName& session,
   for (int count = 0; !reader.is_sealed; ++count) {
     if (count == kMaxSealTryCount) return make_error(ErrorCode::Unavailable, "{} is still growing", directory);
     RETURN_IF_ERROR(store.create_area(directory));
+    RETURN_IF_ERROR(store.sync_records(directory));  // A power loss must not keep the seal without an entry before it.
     const Result<> result = create_entry(store, session, reader.journal.last_entry + 1, EntryKind::Seal, {}, {});
     RETURN_IF_ERROR(ignore_error(ErrorCode::AlreadyExists, result));
     if (result) {

@@ -127,22 +127,22 @@ Result<ProposalOutcomes> SessionCloser::decide_proposals(const SessionName& sess
     const bool is_pinned = results[2 * index + 1].rows.at(0)[1].get_integer() != 0;
     ProposalOutcome& outcome = outcomes[proposal.number];
     outcome = has_row || is_pinned ? ProposalOutcome::Won : ProposalOutcome::Void;
-    if (is_pinned && !has_row && proposal.record.release && !store_.is_remote()) {
-      ASSIGN_OR_RETURN(outcome, finish_publication(proposal));
+    if (!has_row && proposal.record.release && !store_.is_remote()) {
+      ASSIGN_OR_RETURN(outcome, settle_blob(proposal, is_pinned));
     }
   }
   return outcomes;
 }
 
-Result<ProposalOutcome> SessionCloser::finish_publication(const Proposal& proposal) {
+Result<ProposalOutcome> SessionCloser::settle_blob(const Proposal& proposal, bool is_pinned) {
   Blob blob{get_attempt(proposal), &proposal.record.release.value()};
   Blob* const blobs[] = {&blob};
-  for (int count = 0; count < kPublicationTryCount; ++count) {
+  for (int count = 0; is_pinned && count < kPublicationTryCount; ++count) {
     if (store_.verify_blob(blob) && store_.publish_blobs(blobs)[0]) return ProposalOutcome::Won;
   }
-  // This excludes a late rename by the writer or by another closer.
+  // This excludes a late rename by the writer, or by a closer whose catalog has pinned the claim.
   ASSIGN_OR_RETURN(const BlobState state, store_.revoke_blob(blob.attempt));
-  if (state == BlobState::Missing) return ProposalOutcome::Unresolved;
+  if (state == BlobState::Missing && is_pinned) return ProposalOutcome::Unresolved;
   return state == BlobState::Published ? ProposalOutcome::Won : ProposalOutcome::Void;
 }
 

@@ -23,7 +23,7 @@ class SessionCloser {
   Result<> run_steps(const SessionName& session, bool should_close);
   Result<> import_journal(const SessionName& session, const SealedJournal& journal, bool is_complete);
   Result<ProposalOutcomes> decide_proposals(const SessionName& session, const SealedJournal& journal);
-  Result<ProposalOutcome> finish_publication(const Proposal& proposal);
+  Result<ProposalOutcome> settle_blob(const Proposal& proposal, bool is_pinned);
   Result<> remove_leftovers(const SessionName& session, const SealedJournal& journal);
   /// Fails with AlreadyExists if another process has closed the session.
   Result<StatementResults> run_transaction(const SessionName& session, Statements statements);

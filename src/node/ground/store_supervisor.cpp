@@ -206,7 +206,10 @@ std::vector<StoreReport> StoreSupervisor::get_reports() const {
   const CatalogReport catalog = get_catalog_report();
   for (const CatalogReport::Store& store : catalog.stores)
     reports.push_back(
-        {store.location, {store.identity, store.fault ? store.fault : catalog.fault}, store.unresolved_files});
+        {store.location,
+         {store.identity,
+          catalog.fault && !(store.fault && store.fault->code == ErrorCode::Conflict) ? catalog.fault : store.fault},
+         store.unresolved_files});
   for (const SupervisedStore& supervised : stores_) {
     StoreCondition condition = supervised.store->get_condition();
     if (!condition.fault) condition.fault = monitor_->find_fault(reports.size(), poll_time_);

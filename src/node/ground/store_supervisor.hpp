@@ -53,7 +53,7 @@ class StoreSupervisor {
   [[nodiscard]] DeliveryStore& get_store() { return *combined_store_; }
   /// Returns null for stores without a catalog.
   [[nodiscard]] std::shared_ptr<Database> get_database() const { return database_; }
-  /// A fault of the catalog is that of each store that has none of its own.
+  /// A fault of the catalog is that of each store that is not wrong or incomplete itself.
   [[nodiscard]] std::vector<StoreReport> get_reports() const;
   void add_faults(std::vector<ComponentFault>& faults) const;
 

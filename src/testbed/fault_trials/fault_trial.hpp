@@ -14,10 +14,10 @@ struct TrialResult {
   std::string log;            ///< The setup, each file's history and each node's final state.
 };
 
-/// Thread-safe. The result depends only on `seed`.
-TrialResult run_fault_trial(std::uint64_t seed);
+/// Thread-safe. The result depends only on the arguments.
+TrialResult run_fault_trial(std::uint64_t seed, bool has_catalog = false);
 
 /// Returns the line that reports a failure of `seed`, with the command that reproduces it.
-std::string format_reproduction(std::uint64_t seed);
+std::string format_reproduction(std::uint64_t seed, bool has_catalog = false);
 
 }  // namespace crossflow

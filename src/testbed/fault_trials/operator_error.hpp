@@ -21,16 +21,20 @@ enum class OperatorErrorKind : std::uint8_t {
   StoreEmpty,
   StoreWrong,
   StoreRestored,
-  GroundRestored,  ///< The store, and the state of every station and ground node.
+  GroundRestored,  ///< The store, the catalog, if any, and the state of every station and ground node.
   LedgerPartlyDeleted,
   StoreRecordDeleted,  ///< The format, the identity or the history.
   // These destroy nothing that cannot be replaced.
   StagingDeleted,
   StagingDamaged,
   StateDamaged,  ///< Everything but the spool, on any node.
-  KeyCloned
+  KeyCloned,
+  // These need a catalog, which has no LedgerPartlyDeleted and no StoreRecordDeleted.
+  CatalogRestored,
+  CatalogLost,
+  CatalogOutage
 };
-inline constexpr std::size_t kOperatorErrorKindCount = static_cast<std::size_t>(OperatorErrorKind::KeyCloned) + 1;
+inline constexpr std::size_t kOperatorErrorKindCount = static_cast<std::size_t>(OperatorErrorKind::CatalogOutage) + 1;
 
 struct OperatorErrorSetup {
   OperatorErrorKind kind = OperatorErrorKind::SpoolEmpty;
@@ -111,6 +115,8 @@ std::unique_ptr<OperatorError> make_spool_operator_error(const OperatorErrorSetu
                                                          const OperatorErrorContext& context);
 std::unique_ptr<OperatorError> make_store_operator_error(const OperatorErrorSetup& setup,
                                                          const OperatorErrorContext& context);
+std::unique_ptr<OperatorError> make_catalog_operator_error(const OperatorErrorSetup& setup,
+                                                           const OperatorErrorContext& context);
 std::unique_ptr<OperatorError> make_lossless_operator_error(const OperatorErrorSetup& setup,
                                                             const OperatorErrorContext& context);
 

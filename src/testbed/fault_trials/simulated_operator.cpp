@@ -9,13 +9,13 @@ constexpr Duration kCheckInterval = 100ms;
 constexpr double kResolutionIntervalSeconds = 3;
 
 std::string get_count_name(OperatorErrorKind kind) {
-  static constexpr std::string_view kNames[] = {"spool_empty",       "spool_wrong",           "spool_restored",
-                                                "spool_overwritten", "spool_partly_deleted",  "index_damaged",
-                                                "index_restored",    "state_empty",           "state_wrong",
-                                                "store_empty",       "store_wrong",           "store_restored",
-                                                "ground_restored",   "ledger_partly_deleted", "store_record_deleted",
-                                                "staging_deleted",   "staging_damaged",       "state_damaged",
-                                                "key_cloned"};
+  static constexpr std::string_view kNames[] = {
+      "spool_empty",          "spool_wrong",           "spool_restored",       "spool_overwritten",
+      "spool_partly_deleted", "index_damaged",         "index_restored",       "state_empty",
+      "state_wrong",          "store_empty",           "store_wrong",          "store_restored",
+      "ground_restored",      "ledger_partly_deleted", "store_record_deleted", "staging_deleted",
+      "staging_damaged",      "state_damaged",         "key_cloned",           "catalog_restored",
+      "catalog_lost",         "catalog_outage"};
   static_assert(std::size(kNames) == kOperatorErrorKindCount);
   return fmt::format("mistake_{}", kNames[static_cast<std::size_t>(kind)]);
 }
@@ -23,6 +23,9 @@ std::string get_count_name(OperatorErrorKind kind) {
 std::unique_ptr<OperatorError> make_operator_error(const OperatorErrorSetup& setup,
                                                    const OperatorErrorContext& context) {
   if (setup.kind <= OperatorErrorKind::StateWrong) return make_spool_operator_error(setup, context);
+  if (context.simulation.get_catalog() != nullptr &&
+      (setup.kind <= OperatorErrorKind::GroundRestored || setup.kind >= OperatorErrorKind::CatalogRestored))
+    return make_catalog_operator_error(setup, context);
   return setup.kind <= OperatorErrorKind::StoreRecordDeleted ? make_store_operator_error(setup, context)
                                                              : make_lossless_operator_error(setup, context);
 }
@@ -60,8 +63,13 @@ class SimulatedOperator {
       : context_(context) {
     for (const OperatorErrorSetup& setup : setups) incidents_.push_back({setup, make_operator_error(setup, context)});
     FaultCounts& counts = context.record.counts;
-    for (std::size_t kind = 0; kind < kOperatorErrorKindCount; ++kind)
-      counts[get_count_name(static_cast<OperatorErrorKind>(kind))] = 0;
+    for (std::size_t index = 0; index < kOperatorErrorKindCount; ++index) {
+      using enum OperatorErrorKind;
+      const auto kind = static_cast<OperatorErrorKind>(index);
+      if (context.simulation.get_catalog() != nullptr ? kind != LedgerPartlyDeleted && kind != StoreRecordDeleted
+                                                      : kind < CatalogRestored)
+        counts[get_count_name(kind)] = 0;
+    }
     counts["mistakes"] = setups.size();
   }
 

@@ -31,7 +31,9 @@ class SimulatedCatalog::Connection final : public Database {
 
   [[nodiscard]] Result<> pass_hook(std::string_view operation) const {
     if (hook_) RETURN_IF_ERROR(hook_(operation));
-    return catalog_.is_down_ ? make_error(ErrorCode::Unavailable, "the catalog is down") : Result<>();
+    if (operation == "reply" && catalog_.random_.draw_fraction() < catalog_.faults_.reply_loss_probability)
+      return make_error(ErrorCode::Unavailable, "the catalog's reply is lost");
+    return catalog_.faults_.is_down ? make_error(ErrorCode::Unavailable, "the catalog is down") : Result<>();
   }
 
   SimulatedCatalog& catalog_;

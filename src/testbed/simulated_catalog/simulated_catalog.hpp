@@ -1,10 +1,16 @@
 // A database server for a simulation: the real SQLite on a simulated disk, which can be restarted, restored and lost.
 #pragma once
 
+#include "base/core/random.hpp"
 #include "ground/database/database.hpp"
 #include "testbed/simulated_disk/simulated_disk.hpp"
 
 namespace crossflow {
+
+struct CatalogFaults {
+  bool is_down = false;
+  double reply_loss_probability = 0;  ///< After a write has committed.
+};
 
 /// It and its connections belong to one thread at a time.
 class SimulatedCatalog {
@@ -24,8 +30,9 @@ class SimulatedCatalog {
   void restore_snapshot(SimulatedDisk snapshot);
   /// Starts a new incarnation with every committed transaction.
   void restart_server() { restore_snapshot(take_snapshot()); }
-  /// While the server is down, every transaction fails with Unavailable.
-  void set_down(bool is_down) { is_down_ = is_down; }
+  void set_faults(const CatalogFaults& faults) { faults_ = faults; }
+  /// For checkers: never fails by an injected fault. It is valid until the next restart or restore.
+  [[nodiscard]] Database& get_database() const { return *server_->database; }
 
  private:
   class Connection;
@@ -37,7 +44,8 @@ class SimulatedCatalog {
 
   std::shared_ptr<Server> server_;
   std::uint64_t incarnation_count_ = 0;
-  bool is_down_ = false;
+  CatalogFaults faults_;
+  Random random_{0};
 };
 
 }  // namespace crossflow

@@ -131,6 +131,7 @@ Result<> SimulatedHost::start_process(TimePoint now) {
       stores.locations.push_back(
           make_directory_location(*process.store_file_system, get_simulated_store_directory(index)));
     }
+    if (environment_.catalog != nullptr) stores.catalog = connect_catalog(store_settings);
     ASSIGN_OR_RETURN(process.node, GroundNode::open(settings, environment, stores, this, process_time));
   }
   if (process.has_crashed()) return make_error(ErrorCode::Io, "the process crashed while it started");
@@ -143,16 +144,35 @@ std::unique_ptr<SimulatedFileSystem> SimulatedHost::mount_disk(SimulatedDisk& di
   file_system->set_operation_hook([this, &disk](std::string_view operation, const std::string& path) {
     has_disk_changed_ |= operation != "read" && operation != "open" && operation != "stat";
     if (process_ && operation.starts_with("sync")) process_->executor->charge_sync(find_store_speed(path));
-    if (armed_crash_ && armed_crash_->remaining_operations-- == 0) {
-      process_->kill_file_systems();
-      if (armed_crash_->loses_power) disk.lose_power();
-      ++crash_counts_[armed_crash_->loses_power];
-      restart_time_ = now_ + armed_crash_->restart_delay;
-      armed_crash_.reset();
-    }
+    count_operation(&disk);
     return Result<>();
   });
   return file_system;
+}
+
+void SimulatedHost::count_operation(SimulatedDisk* disk) {
+  if (!armed_crash_ || armed_crash_->remaining_operations-- != 0) return;
+  process_->kill_file_systems();
+  if (armed_crash_->loses_power) (disk != nullptr ? *disk : environment_.store_disk).lose_power();
+  ++crash_counts_[armed_crash_->loses_power];
+  restart_time_ = now_ + armed_crash_->restart_delay;
+  armed_crash_.reset();
+}
+
+CatalogSettings SimulatedHost::connect_catalog(const DeliveryStoreSettings& store_settings) {
+  const auto hook = [this](std::string_view operation) -> Result<> {
+    if (operation == "write") process_->executor->charge_sync(nullptr);
+    count_operation(nullptr);
+    return process_->has_crashed() ? make_error(ErrorCode::Unavailable, "the process is killed") : Result<>();
+  };
+  CatalogSettings settings{.database = environment_.catalog->connect(hook), .read_clock = [this] { return now_; }};
+  for (std::size_t index = 0; index < environment_.store_count; ++index) {
+    DeliveryStoreSettings blob_settings = store_settings;
+    blob_settings.seed = derive_seed(store_settings.seed, index);
+    settings.locations.push_back(
+        {open_directory_blob_store(*process_->store_file_system, get_simulated_store_directory(index), blob_settings)});
+  }
+  return settings;
 }
 
 SharedStoreSpeed* SimulatedHost::find_store_speed(std::string_view path) const {

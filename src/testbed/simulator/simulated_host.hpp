@@ -7,6 +7,7 @@
 #include "api/common/node_report.hpp"
 #include "node/common/node_settings.hpp"
 #include "testbed/run_record/run_recorder.hpp"
+#include "testbed/simulated_catalog/simulated_catalog.hpp"
 #include "testbed/simulated_disk/simulated_disk.hpp"
 #include "testbed/simulator/control_profile.hpp"
 #include "testbed/simulator/memory_faults.hpp"
@@ -19,6 +20,8 @@
 
 namespace crossflow {
 
+struct CatalogSettings;
+struct DeliveryStoreSettings;
 class GroundNode;
 class Node;
 
@@ -66,6 +69,7 @@ struct HostEnvironment {
   std::shared_ptr<RoundCache> round_cache = std::make_shared<RoundCache>();
   std::shared_ptr<SummaryCodec> summary_codec = make_summary_codec(scenario);
   std::span<SharedStoreSpeed> store_speeds;  ///< Of the first stores; further ones are unlimited.
+  SimulatedCatalog* catalog = nullptr;       ///< Null for a fleet without one.
 };
 
 /// Different hosts may step on different threads, except that ground nodes share the store's disk. All times are
@@ -119,6 +123,9 @@ class SimulatedHost final : private ReceiverObserver {
   std::unique_ptr<SimulatedFileSystem> mount_disk(SimulatedDisk& disk);
   /// Returns null unless `path` is in a store's directory.
   [[nodiscard]] SharedStoreSpeed* find_store_speed(std::string_view path) const;
+  /// Kills the process if its armed crash is due. `disk` is that of the operation, or null for a transaction.
+  void count_operation(SimulatedDisk* disk);
+  CatalogSettings connect_catalog(const DeliveryStoreSettings& store_settings);
   void run_process(std::span<const NetworkInterface::ReceivedDatagram> datagrams, BurstPool& pool);
   [[nodiscard]] WallClock get_wall_clock(const Process& process) const;
   void on_decoded(const DecodedRange& range) override;
