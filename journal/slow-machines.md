@@ -79,10 +79,13 @@ Does the procedure work on separate machines: one start time, a store on each gr
 
 `full_size_trial` on five machines of 4 cores (89 files, 1.66 GB, one run each) kept promises 1, 2, 3 and 5. It is too light to score shares, and measures only the procedure.
 
-| | Simulator | a541ae8 | The three faults, before any fix |
-| --- | --- | --- | --- |
-| Efficiency | 0.926 | 0.937 | 0.665 |
-| Last receipt, s | 62.7 | 62.4 | 76.9 |
+| | Simulator, before any fix | a541ae8 | The three faults, before any fix | Catalog | Catalog, ground links and the faults |
+| --- | --- | --- | --- | --- | --- |
+| Efficiency | 0.926 | 0.937 | 0.665 | 0.798 | 0.615 |
+| Last receipt, s | 62.7 | 62.4 | 76.9 | 63.5 | 72.0 |
+
+The last two columns are 57a2d064 on a second cluster, with PostgreSQL on its own machine. The 0.798 arose almost wholly in the first six seconds, in which acceptances were three
+times slower too, and that cluster's hypervisor took three to four times as much CPU time. I did not separate the build from the cluster.
 
 The first attempt with faults lost one host's part: the power loss also ended the command that waited for that host, so I took it for finished, and started the next run. A resumed host ends last, since it verifies all its files again.
 
