@@ -10,10 +10,11 @@ constexpr Duration kDelayLifetime = 10s;
 
 }  // namespace
 
-StoreQueue::StoreQueue(const StoreJobLimits& limits, std::uint64_t seed)
+StoreQueue::StoreQueue(const StoreJobLimits& limits, bool has_window, std::uint64_t seed)
     : queues_{SegmentQueue(limits.whole_files), SegmentQueue({limits.segment_job_count}),
               SegmentQueue({limits.segment_job_count})},
-      window_(limits.segment_job_count, seed) {}
+      window_(limits.segment_job_count, seed),
+      has_window_(has_window) {}
 
 SegmentQueue& StoreQueue::get_queue(SegmentClass segment_class) {
   return queues_[static_cast<std::size_t>(segment_class)];
@@ -39,7 +40,7 @@ OptionalTime StoreQueue::get_start_time(SegmentClass segment_class, bool may_ove
   const SegmentQueue& queue = get_queue(segment_class);
   if (!may_overlap && queue.has_running_job()) return std::nullopt;
   const OptionalTime queue_time = queue.get_start_time();
-  const OptionalTime window_time = segment_class == LargeFile ? window_.get_start_time() : TimePoint::min();
+  const OptionalTime window_time = segment_class == LargeFile && has_window_ ? window_.get_start_time() : TimePoint::min();
   return queue_time && window_time ? std::max(queue_time, window_time) : std::nullopt;
 }
 

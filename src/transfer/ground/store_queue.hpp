@@ -19,7 +19,8 @@ class StoreQueue {
     std::optional<bool> has_store_failed;  ///< nullopt if the job has not called the store.
   };
 
-  StoreQueue(const StoreJobLimits& limits, std::uint64_t seed);
+  /// Without `has_window`, the segments may go to any store, so their latency must not limit each other.
+  StoreQueue(const StoreJobLimits& limits, bool has_window, std::uint64_t seed);
 
   void add_task(SegmentTask task, OptionalTime retry_time = std::nullopt);
   /// See WriteWindow::record_segment().
@@ -49,6 +50,7 @@ class StoreQueue {
 
   std::array<SegmentQueue, 3> queues_;  ///< By class.
   WriteWindow window_;                  ///< Of the class LargeFile.
+  bool has_window_;
   TimePoint last_finish_time_ = TimePoint::min();
   Duration last_delay_{};
 };

@@ -26,6 +26,7 @@ constexpr Duration kRecoveryCheckDelay = 10s;
 constexpr std::uint64_t kMaxRunningBytes = 1 << 30;
 /// A store whose oldest segment has waited less keeps up.
 constexpr Duration kMinQueueDelay = 1s;
+constexpr std::size_t kMaxRememberedFileCount = 10'000;
 constexpr Duration kSlowStoreCheckInterval = 500ms;
 
 /// A tenant's shorter files go first, as at their source, but no segment is overtaken for more than a minute.
@@ -90,14 +91,25 @@ void StoreScheduler::mark_urgent(const StreamAssembly& assembly) {
     queue.mark_urgent(assembly, file.tenant);
 }
 
+std::optional<std::size_t> StoreScheduler::find_content_store_index(const FileKey& file) const {
+  if (const std::optional<std::size_t> index = store_.find_content_store_index(file)) return index;
+  const auto position = last_content_store_indices_.find(file);
+  return position == last_content_store_indices_.end() ? std::nullopt : std::optional(position->second);
+}
+
 StoreQueue& StoreScheduler::find_or_add_queue(const FileKey& file) {
+  const std::optional<std::size_t> index = find_content_store_index(file);
+  if (index && has_store_choice()) {
+    if (last_content_store_indices_.size() == kMaxRememberedFileCount) last_content_store_indices_.clear();
+    last_content_store_indices_[file] = *index;
+  }
   StoreQueues& queues = queues_[store_.get_store_index(file)];
-  return queues.segments.try_emplace(store_.find_content_store_index(file), queues.limits, window_seed_).first->second;
+  return queues.segments.try_emplace(index, queues.limits, /*has_window=*/index.has_value(), window_seed_).first->second;
 }
 
 std::uint64_t StoreScheduler::get_delayed_bytes(const FileKey& file, bool is_large, TimePoint now) const {
   const auto& segments = queues_[store_.get_store_index(file)].segments;
-  const auto position = segments.find(store_.find_content_store_index(file));
+  const auto position = segments.find(find_content_store_index(file));
   if (position == segments.end() || position->second.get_delay(now) < kMinQueueDelay) return 0;
   return position->second.get_waiting_bytes(file.tenant, is_large);
 }
@@ -187,7 +199,7 @@ void StoreScheduler::start_segment_job(std::size_t store_index, StoreQueue& queu
   running_bytes_ += job->byte_count;
   const FileKey& first_file = job->streams.front().assembly->get_header()->key.file;
   job->write_class = make_write_class(
-      store_.find_content_store_index(first_file).value_or(store_.get_content_store_count()), job->byte_count);
+      find_content_store_index(first_file).value_or(store_.get_content_store_count()), job->byte_count);
   write_timer_.start_write(job->write_class, now);
   monitor_.submit_call(
       store_index, now,
@@ -227,11 +239,15 @@ void StoreScheduler::run_segment_job(SegmentJob& job, WallTime wall_time) const 
   }
 }
 
-StoreQueue::JobOutcome StoreScheduler::get_outcome(const SegmentJob& job, TimePoint now) {
+StoreQueue::JobOutcome StoreScheduler::get_outcome(const SegmentJob& job, TimePoint now) const {
   const bool has_failed_probe =
       !std::ranges::all_of(job.probe_results, [](const auto& entry) { return entry.second.has_value(); });
-  StoreQueue::JobOutcome outcome{.has_store_failed =
-                                     has_failed_probe && std::ranges::all_of(job.results, is_store_failure)};
+  StoreQueue::JobOutcome outcome{.has_store_failed = std::ranges::all_of(job.results, [&](const SegmentResult& result) {
+    // With a choice of stores, a probe passes as long as any of them works.
+    const bool is_bound_to_store = has_store_choice() && job.segment_class == SegmentClass::LargeFile;
+    return is_store_failure(result) &&
+           (has_failed_probe || (is_bound_to_store && result.error().error.code == ErrorCode::Unavailable));
+  })};
   // A commit takes longer than a write, and the short last segment of a file takes less.
   const SegmentResult& result = job.results.front();
   const std::uint64_t byte_count = job.streams.front().assembly->get_layout().content.length;

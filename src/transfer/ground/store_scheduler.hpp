@@ -96,13 +96,16 @@ class StoreScheduler {
   void handle_store_change(std::size_t store_index, TimePoint now);
   void check_conservation() const;
   void update_slow_stores(TimePoint now);
+  /// True if the calls choose among several content stores, which the monitor sees as one.
+  [[nodiscard]] bool has_store_choice() const { return store_.get_content_store_count() > store_.get_store_count(); }
+  [[nodiscard]] std::optional<std::size_t> find_content_store_index(const FileKey& file) const;
   /// Returns the queue for the segments of `file`, which can change once its content store is known.
   StoreQueue& find_or_add_queue(const FileKey& file);
   [[nodiscard]] bool may_overlap_jobs() const;
   void start_segment_job(std::size_t store_index, StoreQueue& queue, TimePoint now, WallTime wall_time);
   /// Runs on a worker thread.
   void run_segment_job(SegmentJob& job, WallTime wall_time) const;
-  [[nodiscard]] static StoreQueue::JobOutcome get_outcome(const SegmentJob& job, TimePoint now);
+  [[nodiscard]] StoreQueue::JobOutcome get_outcome(const SegmentJob& job, TimePoint now) const;
   void finish_segment_job(StoreQueue& queue, SegmentJob job, TimePoint now);
   /// Returns whether a working store refuses the file of `task`, whose write has just failed with `error`.
   bool record_write_failure(SegmentTask& task, const Error& error, bool has_passed_probe, TimePoint now);
@@ -133,6 +136,8 @@ class StoreScheduler {
   SlowStoreDetector slow_stores_;
   OptionalTime slow_store_check_time_;  ///< nullopt while no segment waits.
   std::vector<StoreQueues> queues_;     ///< By store index.
+  /// The store forgets a file's content store at an error, when its segments must least of all join other files.
+  std::map<FileKey, std::size_t> last_content_store_indices_;
   /// The latest segments that a working store has refused. They are retried outside the backlog, so the end of the
   /// refusal is detected without a retransmission.
   std::map<RetentionKey, std::shared_ptr<const StreamAssembly>> retained_segments_;
