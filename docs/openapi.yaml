@@ -387,9 +387,9 @@ paths:
       operationId: getFleetUsage
       summary: On a ground node, get each tenant's released and entitled bytes and its latency, as `crossflow usage --json` does.
       parameters:
-        - { name: since, in: query, description: "A date, an RFC 3339 time, or an age such as 36h.", schema: { type: string } }
-        - { name: until, in: query, schema: { type: string } }
-      responses:
+        - &since { name: since, in: query, description: "A date, an RFC 3339 time, or an age such as 36h.", schema: { type: string } }
+        - &until { name: until, in: query, schema: { type: string } }
+      responses: &usage_responses
         "200":
           description: The tenants that have a release or an entitlement in the period.
           content:
@@ -411,6 +411,61 @@ paths:
                         latency_max_s: { type: number }
                         backlogged_s: { type: number }
                         backlogged_rate_mbps: { type: number }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/usage:
+    get:
+      operationId: getUsage
+      summary: As getFleetUsage, with the access rules of listReleases. Only an operator gets entitled_bytes.
+      parameters:
+        - &release_tenant { name: tenant, in: query, description: Only an operator may omit it., schema: { type: string } }
+        - *since
+        - *until
+      responses: *usage_responses
+  /v1/releases:
+    get:
+      operationId: listReleases
+      summary: On a ground node with a catalog, list one page of releases.
+      description: >
+        A tenant may list its own. `crossflow releases serve` has the same route on TCP, with the header
+        "Authorization: Bearer TOKEN". Each further query parameter named metadata.KEY requires that value.
+      parameters:
+        - *release_tenant
+        - *since
+        - *until
+        - { name: satellite, in: query, schema: { type: string } }
+        - { name: product, in: query, schema: { type: string } }
+        - name: order
+          in: query
+          description: >
+            "time" lists oldest first. Poll with "log", whose cursor passes every release, and repeats some only after a
+            restore. There, since only sets the start, and until is refused.
+          schema: { enum: [time, log], default: time }
+        - { name: losses, in: query, description: "With order=time, also list unresolved and lost releases.", schema: { type: boolean, default: false } }
+        - { name: cursor, in: query, description: That of the previous page., schema: { type: string } }
+        - { name: limit, in: query, schema: { type: integer, minimum: 1, maximum: 1000, default: 1000 } }
+      responses:
+        "200":
+          description: A page can be short or empty although has_more is true.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  releases: { type: array, items: { $ref: "#/components/schemas/Release" } }
+                  cursor: { type: string }
+                  has_more: { type: boolean }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/releases/{file_id}:
+    get:
+      operationId: getRelease
+      summary: Get one release. A cancelled file ID gives status 409.
+      parameters:
+        - { name: file_id, in: path, required: true, schema: { type: string } }
+        - { name: tenant, in: query, required: true, schema: { type: string } }
+      responses:
+        "200":
+          description: The release.
+          content: { application/json: { schema: { $ref: "#/components/schemas/Release" } } }
         default: { $ref: "#/components/responses/Error" }
   /v1/fleet/transfers:
     get:
@@ -556,6 +611,27 @@ components:
     State:
       description: The last four are final. Only a new submission of the file ID returns an acknowledged or failed transfer to queued.
       enum: [queued, sending, awaiting_receipt, paused, cancelling, acknowledged, cancelled, conflict, failed]
+    Release:
+      description: A manifest, as docs/receiving.md describes it.
+      type: object
+      properties:
+        format_version: { type: integer }
+        state: { const: released }
+        tenant: { type: string }
+        file_id: { type: string }
+        manifest_hash: { type: string }
+        name: { type: string }
+        size: { type: integer }
+        sha256: { type: string }
+        metadata: { type: object, additionalProperties: { type: string } }
+        satellite: { type: string }
+        accept_time: { type: string, format: date-time }
+        release_time: { type: string, format: date-time }
+        receipt: { type: object, properties: { signature: { type: string }, certificate: { type: string } } }
+        attempt: { type: string }
+        path: { type: string }
+        location: { type: string }
+        loss: { enum: [unresolved, lost] }
     FleetNode:
       type: object
       properties:

@@ -10,7 +10,7 @@ import tempfile
 import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import closing, contextmanager
+from contextlib import ExitStack, closing, contextmanager
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
@@ -21,6 +21,8 @@ PREVIOUS_BINARY = REPOSITORY / "build/released/1357db8/crossflow"  # The release
 LAST_RELEASE_BINARY = REPOSITORY / "build/released/a541ae8/crossflow"  # The oldest supported peer.
 TENANT = "imaging"
 TIMEOUT_S = 120.0
+# "sqlite" or "postgres" gives the stores of each fleet a catalog.
+DEFAULT_CATALOG = os.environ.get("CROSSFLOW_TEST_CATALOG", "")
 
 
 def run_crossflow(*arguments: str | Path, exit_code: int = 0, **options: Any) -> subprocess.CompletedProcess[str]:
@@ -77,9 +79,15 @@ class Node:
         self.log_path = directory / f"{name}.log"
         self.socket_path = directory / name / "api.sock"
         self.process: subprocess.Popen[bytes] | None = None
+        self.catalog = ""  # As for LocalFleet.
 
     def write_configuration(self) -> Path:
-        lines = (f"{key} = {format_toml_value(value)}\n" for key, value in self.settings.items())
+        settings = dict(self.settings)
+        if self.catalog and self.binary in (None, BINARY) and settings.get("store", {}).get("locations"):
+            first_store = str(settings["store"]["locations"][0])
+            path = "catalog.sqlite" if first_store.startswith("s3://") else f"{first_store}/.crossflow/catalog.sqlite"
+            settings["store"] = {"catalog": path if self.catalog == "sqlite" else self.catalog} | settings["store"]
+        lines = (f"{key} = {format_toml_value(value)}\n" for key, value in settings.items())
         self.configuration_path.write_text("".join(lines))
         return self.configuration_path
 
@@ -150,6 +158,7 @@ class LocalFleet:
     def __init__(self, directory: Path) -> None:
         self.directory = directory
         self.store_directory = directory / "store"
+        self.catalog = ""  # Of the nodes that are added later: "sqlite" for a file in the first store, or a URI.
         self.nodes: dict[str, Node] = {}
         run_crossflow("keys", "init", "--keys", directory / "keys")
 
@@ -173,6 +182,7 @@ class LocalFleet:
             self.store_directory.mkdir(exist_ok=True)
             defaults["store"] = {"locations": [self.store_directory]}
         self.nodes[name] = Node(self.directory, name, defaults | settings)
+        self.nodes[name].catalog = self.catalog
         return self.nodes[name]
 
     def add_chain(self, relay_count: int = 0, rate_mbps: float = 200, **conditions: float) -> Node:
@@ -204,10 +214,15 @@ def link_nodes(first: Node, second: Node, rate_mbps: float, **conditions: float)
 
 
 @contextmanager
-def create_fleet(parent_directory: Path | None = None) -> Iterator[LocalFleet]:
+def create_fleet(parent_directory: Path | None = None, catalog: str = DEFAULT_CATALOG) -> Iterator[LocalFleet]:
     """At the end, asserts that SIGTERM stops each running node cleanly, and removes all files."""
-    with tempfile.TemporaryDirectory(prefix="crossflow-", dir=parent_directory) as directory:
+    with tempfile.TemporaryDirectory(prefix="crossflow-", dir=parent_directory) as directory, ExitStack() as cleanup:
         fleet = LocalFleet(Path(directory).resolve())
+        fleet.catalog = catalog
+        if catalog == "postgres":
+            from postgres_server import PostgresServer  # That module imports this one.
+
+            fleet.catalog = cleanup.enter_context(PostgresServer()).uri
         try:
             yield fleet
             for node in fleet.nodes.values():

@@ -67,10 +67,10 @@ class CatalogRecords final : public RecordStore {
   }
 
   Result<std::vector<SqlRow>> read_rows(Statement statement) {
-    ASSIGN_OR_RETURN(StatementResults results,
-                     database_.run_read({std::move(statement), {fmt::format("SELECT {}", kIsAccepted)}}));
-    if (results[1].rows[0][0] == 0) return make_recovery_error();
-    return std::move(results[0].rows);
+    auto results = database_.run_read({std::move(statement), {fmt::format("SELECT {}", kIsAccepted)}});
+    if (!results) return make_error(ErrorCode::Unavailable, "{}", results.error().message);
+    if (results->back().rows[0][0] == 0) return make_recovery_error();
+    return std::move(results->front().rows);
   }
 
   Result<std::int64_t> write_rows(Statement statement) {

@@ -112,10 +112,9 @@ Result<std::unique_ptr<ReleaseSource>> open_api_source(const ReleaseOptions& opt
     ASSIGN_OR_RETURN(Requester requester, make_url_requester(*options.api_url, options.token_path));
     return std::make_unique<ApiSource>(std::move(requester));
   }
-  return std::make_unique<ApiSource>(
-      [path = options.socket_path.value_or(std::string(kDefaultApiSocket))](const std::string& target) {
-        return HttpClient(path, kTimeout).send_get(target);
-      });
+  return std::make_unique<ApiSource>([path = options.socket_path.value_or("")](const std::string& target) {
+    return HttpClient(path, kTimeout).send_get(target);
+  });
 }
 
 }  // namespace crossflow

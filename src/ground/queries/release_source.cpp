@@ -1,6 +1,7 @@
 #include "ground/queries/release_source.hpp"
 
 #include <filesystem>
+#include <thread>
 
 #include "base/core/field_parser.hpp"
 #include "ground/database/schema.hpp"
@@ -10,7 +11,8 @@
 namespace crossflow {
 namespace {
 
-constexpr std::string_view kFormatPrefix = "crossflow delivery store, format 3";
+/// A ground node recovers the catalog at each start, which usually takes milliseconds.
+constexpr int kMaxRecoveryPollCount = 30;
 
 class CatalogSource final : public ReleaseSource {
  public:
@@ -44,7 +46,9 @@ Result<> add_store(BlobStore& store, CatalogAddress& address) {
     return make_error(ErrorCode::InvalidArgument, "{}/{}/catalog is absent or damaged; name the catalog with --catalog",
                       store.get_location(), kStoreStateDirectory);
   }
-  address.store_locations[store_id] = store.get_location();
+  std::error_code error;
+  address.store_locations[store_id] =
+      store.is_remote() ? store.get_location() : std::filesystem::absolute(store.get_location(), error).string();
   const std::string location(take_field(text, '\n'));
   if (!address.location)
     address.location =
@@ -62,7 +66,7 @@ Result<std::optional<CatalogAddress>> find_catalog(const ReleaseOptions& options
   ASSIGN_OR_RETURN(BlobStore* const first_store, stores.get_store(options.stores[0]));
   if (!options.catalog) {
     ASSIGN_OR_RETURN(const auto format, first_store->read_record("format"));
-    if (!format || !format->starts_with(kFormatPrefix)) return std::nullopt;
+    if (format != kCatalogStoreFormat) return std::nullopt;
   }
   const Result<> result = add_store(*first_store, address);
   if (!result && !options.catalog) {
@@ -88,14 +92,18 @@ Result<std::unique_ptr<OpenCatalog>> OpenCatalog::open(const CatalogAddress& add
   ASSIGN_OR_RETURN(catalog->database, open_database(*address.location, access));
   RETURN_IF_ERROR(check_schema(*catalog->database));
   catalog->store_locations = address.store_locations;
+  for (int count = 0; count < kMaxRecoveryPollCount && !catalog->start_query(); ++count)
+    std::this_thread::sleep_for(100ms);
   return catalog;
 }
 
 Result<std::unique_ptr<ReleaseSource>> open_release_source(const CatalogAddress& address,
                                                            const ReleaseOptions& options) {
-  if (!address.location) return open_api_source(options);
-  ASSIGN_OR_RETURN(auto catalog, OpenCatalog::open(address, DatabaseAccess::Read));
-  return std::make_unique<CatalogSource>(std::move(catalog));
+  if (options.api_url) return open_api_source(options);
+  auto catalog = OpenCatalog::open(address, DatabaseAccess::Read);
+  if (catalog) return std::make_unique<CatalogSource>(std::move(*catalog));
+  if (options.socket_path && !options.catalog) return open_api_source(options);
+  return make_error(catalog.error().code, "{}; a tenant needs --socket or --url", catalog.error().message);
 }
 
 }  // namespace crossflow

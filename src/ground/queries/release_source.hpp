@@ -38,6 +38,7 @@ struct OpenCatalog {
   StoreSet stores;
 };
 
+/// Uses the socket of `options` only if it cannot open the catalog.
 Result<std::unique_ptr<ReleaseSource>> open_release_source(const CatalogAddress& address,
                                                            const ReleaseOptions& options);
 

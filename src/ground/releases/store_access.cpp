@@ -7,6 +7,7 @@
 
 #include <filesystem>
 #include <nlohmann/json.hpp>
+#include <ranges>
 #include <thread>
 
 #include "base/core/field_parser.hpp"
@@ -176,7 +177,7 @@ void warn_about_ancestors(const std::string& location) {
 /// On the store's previous host, the ID `group` may have belonged to another tenant.
 Result<> revoke_foreign_access(const std::string& location, const std::string& tenant, gid_t group) {
   std::vector<std::string> directories{location};
-  for (const std::string_view area : {kStagingArea, kLedgerArea, kLogArea, kLogChainArea})
+  for (const std::string_view area : {kStagingArea, kPublicationArea, kLedgerArea, kLogArea, kLogChainArea})
     directories.push_back(fmt::format("{}/{}/{}", location, kStoreStateDirectory, area));
   for (const std::string& directory : directories) {
     const auto names = get_posix_file_system().list_directory(directory);
@@ -193,6 +194,27 @@ Result<> revoke_foreign_access(const std::string& location, const std::string& t
   return {};
 }
 
+/// For a store that has its own ledger.
+Result<> grant_ledger_access(const std::string& location, const std::string& tenant, gid_t group,
+                             const DirectoryGrant& grant, const DirectoryGrant& tenant_grant) {
+  const std::string state(kStoreStateDirectory);
+  const std::string ledger = fmt::format("{}/ledger/{}", state, tenant);
+  RETURN_IF_ERROR(grant.grant_directory(state + "/ledger", {"--x"}));
+  RETURN_IF_ERROR(tenant_grant.grant_directory(ledger, {"r-x"}));
+  for (const std::string_view area : {kLogArea, kLogChainArea}) {
+    RETURN_IF_ERROR(grant.grant_directory(fmt::format("{}/{}", state, area), {"--x"}));
+    RETURN_IF_ERROR(tenant_grant.grant_directory(fmt::format("{}/{}/{}", state, area, tenant), {"r-x"}));
+  }
+  // New records are readable by whoever can enter their directory, but those of format 1 are not.
+  ASSIGN_OR_RETURN(auto paths, get_posix_file_system().list_directory(location + "/" + ledger));
+  for (std::string& path : paths) path = fmt::format("{}/{}/{}", location, ledger, path);
+  for (const std::string& path : paths) {
+    if (!set_group_entry(path, ACL_TYPE_ACCESS, group, "r--") && errno != ENOENT)
+      return make_errno_error(ErrorCode::Io, "cannot set the ACL of {}", path);
+  }
+  return {};
+}
+
 Result<> grant_directory_access(const std::string& location, const std::string& tenant, gid_t group) {
   const std::string state(kStoreStateDirectory);
   const std::string format_path = fmt::format("{}/{}/format", location, state);
@@ -204,36 +226,30 @@ Result<> grant_directory_access(const std::string& location, const std::string& 
   RETURN_IF_ERROR(revoke_foreign_access(location, tenant, group));
   const DirectoryGrant grant(location, owner, group);
   const std::string staging = fmt::format("{}/{}", state, kStagingArea);
-  const std::string ledger = fmt::format("{}/ledger/{}", state, tenant);
   // The tenant's group ID on the store's previous host can belong to any group here.
   std::vector<gid_t> stale_groups = list_granted_groups(fmt::format("{}/{}/{}", location, staging, tenant));
   std::erase(stale_groups, group);
   const DirectoryGrant tenant_grant(location, owner, group, stale_groups);
   // A release inherits its ACL in staging. The tenant must not enter there, or it could redirect a node's writes.
-  RETURN_IF_ERROR(grant.grant_directory(staging, {"---"}));
-  RETURN_IF_ERROR(grant.grant_directory(staging + "/" + tenant, {"---", "rwx"}));
-  RETURN_IF_ERROR(tenant_grant.grant_contents(staging + "/" + tenant));
-  RETURN_IF_ERROR(tenant_grant.grant_workspaces(tenant));
+  std::vector areas{staging};
+  ASSIGN_OR_RETURN(const Bytes format, read_whole_file(get_posix_file_system(), format_path));
+  const bool has_catalog = as_string_view(format) == kCatalogStoreFormat;
+  if (has_catalog) areas.push_back(fmt::format("{}/{}", state, kPublicationArea));  // Small files start there.
+  for (const std::string& area : areas) {
+    RETURN_IF_ERROR(grant.grant_directory(area, {"---"}));
+    RETURN_IF_ERROR(grant.grant_directory(area + "/" + tenant, {"---", "rwx"}));
+    RETURN_IF_ERROR(tenant_grant.grant_contents(area + "/" + tenant));
+  }
+  if (!has_catalog) RETURN_IF_ERROR(tenant_grant.grant_workspaces(tenant));
   RETURN_IF_ERROR(tenant_grant.grant_directory(tenant, {"rwx"}));
   RETURN_IF_ERROR(tenant_grant.grant_contents(tenant));
-  for (const std::string& path : {std::string("."), state, state + "/ledger"})
-    RETURN_IF_ERROR(grant.grant_directory(path, {"--x"}));
-  RETURN_IF_ERROR(tenant_grant.grant_directory(ledger, {"r-x"}));
-  for (const std::string_view area : {kLogArea, kLogChainArea}) {
-    RETURN_IF_ERROR(grant.grant_directory(fmt::format("{}/{}", state, area), {"--x"}));
-    RETURN_IF_ERROR(tenant_grant.grant_directory(fmt::format("{}/{}/{}", state, area, tenant), {"r-x"}));
-  }
+  for (const std::string& path : {std::string("."), state}) RETURN_IF_ERROR(grant.grant_directory(path, {"--x"}));
+  if (!set_group_entry(format_path, ACL_TYPE_ACCESS, group, "r--"))
+    return make_errno_error(ErrorCode::Io, "cannot set the ACL of {}", format_path);
+  if (!has_catalog) RETURN_IF_ERROR(grant_ledger_access(location, tenant, group, grant, tenant_grant));
   // This step is last, so that the repetition of an interrupted grant finds stale_groups again.
-  RETURN_IF_ERROR(tenant_grant.grant_directory(staging + "/" + tenant, {"---", "rwx"}));
-
-  // New records are readable by whoever can enter their directory, but those of format 1 are not.
-  ASSIGN_OR_RETURN(auto paths, get_posix_file_system().list_directory(location + "/" + ledger));
-  for (std::string& path : paths) path = fmt::format("{}/{}/{}", location, ledger, path);
-  paths.push_back(format_path);
-  for (const std::string& path : paths) {
-    if (!set_group_entry(path, ACL_TYPE_ACCESS, group, "r--") && errno != ENOENT)
-      return make_errno_error(ErrorCode::Io, "cannot set the ACL of {}", path);
-  }
+  for (const std::string& area : std::views::reverse(areas))
+    RETURN_IF_ERROR(tenant_grant.grant_directory(area + "/" + tenant, {"---", "rwx"}));
   warn_about_ancestors(location);
   return {};
 }

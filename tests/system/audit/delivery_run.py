@@ -9,6 +9,7 @@ import re
 import signal
 import socket
 import subprocess
+import time
 import sys
 from contextlib import ExitStack, suppress
 from functools import partial
@@ -157,6 +158,16 @@ class Customer:
 
     def kill_during_delivery(self, target: Service | MinioServer) -> None:
         """Kills `target` directly after the deliver process has written a record, because both are usually idle."""
+        if self.fleet.catalog:  # Each delivery has a thread. No lost upload may need an operator.
+            thread_counts = [len(os.listdir(f"/proc/{self.deliverer.process.pid}/task"))]
+
+            def has_started_thread() -> bool:
+                thread_counts.append(len(os.listdir(f"/proc/{self.deliverer.process.pid}/task")))
+                return thread_counts[-1] > thread_counts[-2]
+
+            wait_until(has_started_thread, interval_s=0.001)
+            time.sleep(random.uniform(0, 0.02))
+            return target.kill_process()
         directory = self.fleet.store_directory / ".crossflow/deliveries" / self.tenant
         wait_until(directory.exists)
         previous_time_ns = directory.stat().st_mtime_ns

@@ -1,0 +1,211 @@
+"""The commands and routes that read a catalog, deliver from it, and keep commands in it, on both databases."""
+
+import json
+import os
+import shutil
+import signal
+import subprocess
+import time
+import urllib.error
+import urllib.request
+from contextlib import ExitStack, contextmanager
+
+import pytest
+import yaml
+from local_fleet import BINARY, REPOSITORY, TENANT, run_crossflow, wait_until
+from minio_server import BUCKET, MINIO_PROGRAM, MinioServer
+from postgres_server import PostgresServer
+from test_store_access import USER_ID, grant_access
+from test_store_access import pytestmark as needs_root
+from test_tenant_delivery import TenantFixture, read_tree
+
+OTHER_TENANT = "weather"
+
+
+@pytest.fixture(params=["sqlite", "postgres"])
+def site(fleet, request):
+    with ExitStack() as cleanup:
+        server = cleanup.enter_context(PostgresServer()) if request.param == "postgres" else None
+        fleet.catalog = server.uri if server else "sqlite"
+        created = TenantFixture(fleet)
+        created.postgres = server
+        created.source.settings["tenants"].append({"name": OTHER_TENANT})
+        created.source.stop()
+        created.source.start()
+        yield created
+        created.ground.stop()
+
+
+def send_file(site, file_id, tenant=TENANT, **metadata):
+    options = [f"--metadata={key}={value}" for key, value in metadata.items()]
+    site.source.run_client("send", "--tenant", tenant, "--wait", "--file-id", file_id, "--name", file_id, *options, "-",
+                           input=file_id)
+
+
+@contextmanager
+def run_in_background(site, *arguments, **options):
+    command = [BINARY, *arguments, "--store", "store"]
+    with subprocess.Popen(command, cwd=site.directory, stdout=subprocess.PIPE, text=True, **options) as process:
+        try:
+            yield process
+        finally:
+            process.kill()
+
+
+def test_filters_select_the_same_releases_in_the_command_and_the_api(site):
+    for file_id, band in ("a", "red"), ("b", "x='1' & y"), ("c", "red"):
+        send_file(site, file_id, band=band)
+    send_file(site, "foreign", OTHER_TENANT, band="red")
+    site.source.send_files("--wait", "--product", "order", "--file-id", "member", "--name", "member", "-", input="x")
+    times = [record["release_time"] for record in site.read_json("releases", "list")]
+    for options, expected_ids in [
+        (["--metadata", "band=red"], ["a", "c"]),
+        (["--metadata", "band=x='1' & y", "--satellite", "source"], ["b"]),
+        (["--satellite", "other"], []),
+        (["--product", "order"], ["member"]),
+        (["--since", times[1], "--until", times[3]], ["b", "c"]),
+    ]:
+        assert site.run_releases("list", *options) == expected_ids
+        arguments = "releases", "list", "--json", "--tenant", TENANT, "--socket", site.ground.socket_path, *options
+        records = [json.loads(line) for line in run_crossflow(*arguments).stdout.splitlines()]
+        assert records == site.read_json("releases", "list", *options)
+    assert site.run_releases("verify", "--ca", "keys/ca.crt", "--metadata", "band=red") == ["a", "c"]
+    assert "KEY=VALUE" in site.run_command("releases", "list", "--metadata", "band", exit_code=2).stderr
+
+    page, file_ids = {"cursor": "", "has_more": True}, []
+    while page["has_more"]:
+        page = site.ground.send_request("GET", f"/v1/releases?metadata.band=red&limit=2&cursor={page['cursor']}").json
+        file_ids += [release["file_id"] for release in page["releases"]]
+    assert file_ids == ["a", "c", "foreign"]
+    schemas = yaml.safe_load((REPOSITORY / "docs/openapi.yaml").read_text())["components"]["schemas"]
+    assert set(page["releases"][0]) == set(schemas["Release"]["properties"]) - {"loss"}
+    for query in "limit=0", "cursor=zz", "order=size", "order=log&until=1h", "tenant=.hidden", "since=soon":
+        assert site.ground.send_request("GET", f"/v1/releases?{query}").status == 400, query
+
+
+@needs_root
+def test_tenant_reads_only_its_own_releases_through_the_socket(site, fleet):
+    site.ground.stop()
+    site.ground.socket_path = fleet.directory / "ground.sock"
+    site.ground.settings["api"] = {"socket": site.ground.socket_path}
+    fleet.directory.chmod(0o755)
+    for path in BINARY, fleet.directory / "keys/ca.crt":
+        shutil.copy(path, fleet.directory)
+    _, group_id = grant_access(fleet, fleet.store_directory)
+    script = 'mount --bind "$0" /etc && exec "$@"'
+    site.ground.command_prefix = ["unshare", "--mount", "sh", "-c", script, fleet.directory / "etc"]
+    site.ground.start()
+    for tenant in TENANT, OTHER_TENANT:
+        send_file(site, "scene", tenant)
+
+    def run_as_tenant(command):
+        identity = {"user": USER_ID, "group": USER_ID, "extra_groups": [group_id]}
+        return subprocess.run(command, shell=True, cwd=fleet.directory, capture_output=True, text=True, **identity)
+
+    program = f"CROSSFLOW_SOCKET=ground.sock ./{BINARY.name}"
+    result = run_as_tenant(f"{program} releases verify --ca ca.crt --tenant {TENANT}")
+    assert (result.returncode, result.stdout.count("OK")) == (0, 1), result.stderr
+    usage = json.loads(run_as_tenant(f"{program} usage --json --tenant {TENANT}").stdout)
+    assert (usage["file_count"], usage["entitled_bytes"]) == (1, None)
+    for arguments in "releases list --tenant weather", "usage --tenant weather", "releases list", "policy show":
+        result = run_as_tenant(f"{program} {arguments}")
+        assert result.returncode != 0 and OTHER_TENANT not in result.stdout, arguments
+    if not site.postgres:  # That server trusts every local user.
+        assert "scene" in run_as_tenant(f"{program} releases list --store store --tenant {TENANT}").stdout
+        assert "--socket" in run_as_tenant(f"./{BINARY.name} releases list --store store --tenant {TENANT}").stderr
+        assert run_as_tenant("cat store/.crossflow/catalog.sqlite-wal").returncode != 0
+
+
+def test_token_admits_a_tenant_to_its_own_releases_until_it_is_removed(site, monkeypatch):
+    monkeypatch.setenv("no_proxy", "*")
+    tokens = site.directory / "tokens"
+    tokens.mkdir()
+    for tenant in TENANT, OTHER_TENANT:
+        send_file(site, f"{tenant}-scene", tenant)
+        (tokens / f"{tenant}.token").touch(0o600)
+        (tokens / f"{tenant}.token").write_text(tenant * 8 + "\r\n")
+    token_path = shutil.copy(tokens / f"{TENANT}.token", site.directory)
+    with run_in_background(site, "releases", "serve", "--tokens", tokens, "--listen", "127.0.0.1:0") as server:
+        url = server.stdout.readline().split()[-1]
+
+        def list_releases(tenant, **options):
+            arguments = "--url", url, "--token-file", token_path, "--tenant", tenant, "--cursor", "cursor"
+            return run_crossflow("releases", "list", "--json", *arguments, cwd=site.directory, **options)
+
+        assert json.loads(list_releases(TENANT).stdout)["file_id"] == f"{TENANT}-scene"
+        assert list_releases(TENANT).stdout == ""
+        assert "token" in list_releases(OTHER_TENANT, exit_code=1).stderr
+        request = urllib.request.Request(url + "v1/releases", headers={"Authorization": "Bearer " + TENANT * 8})
+        with pytest.raises(urllib.error.HTTPError, match="401"):
+            urllib.request.urlopen(request)
+        (tokens / f"{TENANT}.token").unlink()
+        assert "token" in list_releases(TENANT, exit_code=1).stderr
+
+
+def test_cursor_and_delivery_continue_after_a_restart_of_the_catalog(site):
+    site.send_file("before")
+    assert site.run_releases("list", "--cursor", "cursor") == ["before"]
+    arguments = "releases", "deliver", "--follow", "--json", "--tenant", TENANT, "--to", "inbox"
+    with run_in_background(site, *arguments) as process:
+        assert json.loads(process.stdout.readline())["file_id"] == "before"
+        site.ground.stop(signal.SIGKILL)
+        if site.postgres:
+            site.postgres.kill_process()
+            site.run_command("releases", "list", exit_code=4)
+            site.postgres.start_process()
+        site.ground.start()
+        site.send_file("after")
+        assert json.loads(process.stdout.readline())["file_id"] == "after"
+    assert site.run_releases("list", "--cursor", "cursor") == ["after"]
+    assert read_tree(site.inbox) == {"before": "before", "after": "after"}
+
+
+def test_commands_policy_and_entitlements_outlast_the_state_of_the_ground_node(site):
+    def run_as_operator(*arguments):
+        return run_crossflow(*arguments, "--socket", site.ground.socket_path, cwd=site.directory).stdout
+
+    sent_bytes = 0
+    while not any(usage["entitled_bytes"] for usage in site.read_json("usage")):  # A sample must see a backlog.
+        site.send_file(str(sent_bytes), content="x" * 50_000_000)
+        sent_bytes += 50_000_000
+        assert sent_bytes < 10**9
+    wait_until(lambda: site.ground.send_request("GET", "/v1/fleet/command-targets").json["nodes"])
+    run_as_operator("policy", "set", TENANT, "--weight", "7")
+    site.source.stop()
+    (site.directory / "uploads").mkdir()
+    site.source.settings["operations"] = {"upload_directory": "uploads"}
+    (site.directory / "payload").write_bytes(bytes(5_000_000))
+    run_as_operator("fleet", "upload", "--no-wait", "payload", "source")
+    site.ground.stop()
+    shutil.rmtree(site.directory / "ground")
+    site.ground.start()
+    site.source.start()
+    wait_until(lambda: '"state":"succeeded"' in site.ground.send_request("GET", "/v1/fleet/commands").text)
+    assert (site.directory / "uploads/payload").read_bytes() == bytes(5_000_000)
+    assert "7" in run_as_operator("policy", "show")
+    assert not (site.directory / "store/.crossflow/commands").exists()
+    [usage] = site.ground.send_request("GET", "/v1/fleet/usage").json["tenants"]
+    assert usage["size_bytes"] == sent_bytes and usage["entitled_bytes"] > 0
+    ground_id = site.ground.get_report()["id"]
+    assert site.ground.send_request("GET", f"/v1/fleet/latest-release?node_id={ground_id}").json["time_ms"] > 0
+
+
+@pytest.mark.skipif(not MINIO_PROGRAM.exists(), reason="run scripts/install-minio.sh")
+def test_killed_deliveries_to_a_bucket_leave_each_file_at_its_name(site, request):
+    minio = MinioServer(site.directory)
+    request.addfinalizer(minio.kill_process)
+    minio.start_process()
+    contents = {f"file-{index}": str(index) for index in range(600)} | {"large": "0123456789" * 5_000_000}
+    for name, content in contents.items():
+        (site.inbox / name).write_text(content)
+    site.source.send_files("--wait", site.inbox)
+    arguments, environment = ("releases", "deliver", "--to", f"s3://{BUCKET}"), os.environ | minio.client_environment
+    for delay_s in 0, 0.01, 0.03:
+        with run_in_background(site, *arguments, "--tenant", TENANT, env=environment) as process:
+            process.stdout.readline()
+            time.sleep(delay_s)
+    site.run_command(*arguments, env=environment)
+    assert site.read_json("releases", "backlog")[0]["file_count"] == 0
+    assert minio.send_request(f"{BUCKET}?list-type=2").count("<Key>") == len(contents)
+    for name in "file-0", "file-599", "large":
+        assert minio.send_request(f"{BUCKET}/inbox/{name}").partition("\n\n")[2] == contents[name]
