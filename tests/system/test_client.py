@@ -249,3 +249,10 @@ def test_progress_bar_gives_the_wait_reason(fleet: LocalFleet) -> None:
             output += screen.read(4096)
         process.terminate()
     assert b"]   0% of 1.50 MB" in output
+
+
+def test_cancelled_file_without_a_link_has_no_sent_bytes(fleet: LocalFleet) -> None:
+    source = fleet.add_chain()
+    source.start()
+    source.send_files("--file-id", "scene", write_file(fleet.directory / "scene", 10_000_000))
+    assert json.loads(source.run_client("cancel", "--json", "scene").stdout)["sent_bytes"] == 0

@@ -76,6 +76,7 @@ void OutgoingFile::start_ledger_query(TimePoint now) {
 
 void OutgoingFile::start_cancellation(TimePoint now) {
   if (phase_ == Phase::Cancelling) return;
+  sent_bytes_at_cancellation_ = get_sent_bytes();
   phase_ = Phase::Cancelling;
   streams_.clear();
   held_segment_indices_.clear();
@@ -93,6 +94,7 @@ std::uint64_t OutgoingFile::get_unsent_bytes() const {
 }
 
 std::uint64_t OutgoingFile::get_sent_bytes() const {
+  if (phase_ == Phase::Cancelling) return sent_bytes_at_cancellation_;  // The queue has been emptied.
   const std::uint64_t unsent_bytes = unsent_segment_bytes_ + queue_.get_original_count() * context_.get_symbol_bytes();
   return subtract_saturating(record_.size, unsent_bytes);
 }

@@ -131,6 +131,7 @@ class OutgoingFile {
   std::uint32_t unsent_segment_count_ = 0;
   std::uint32_t stored_segment_count_ = 0;
   std::uint64_t unsent_segment_bytes_;
+  std::uint64_t sent_bytes_at_cancellation_ = 0;
   std::uint64_t stored_bytes_ = 0;
   BatchQueue queue_;
   std::map<std::uint32_t, OutgoingStream> streams_;  ///< By segment index.
