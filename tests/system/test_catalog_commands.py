@@ -165,7 +165,8 @@ def test_commands_policy_and_entitlements_outlast_the_state_of_the_ground_node(s
         return run_crossflow(*arguments, "--socket", site.ground.socket_path, cwd=site.directory).stdout
 
     sent_bytes = 0
-    while not any(usage["entitled_bytes"] for usage in site.read_json("usage")):  # A sample must see a backlog.
+    # A sample must see a backlog.
+    while not sent_bytes or not site.read_json("usage")[0]["entitled_bytes"]:
         site.send_file(str(sent_bytes), content="x" * 50_000_000)
         sent_bytes += 50_000_000
         assert sent_bytes < 10**9
