@@ -74,7 +74,7 @@ Error make_missing_entry_error(const SessionName& session, std::uint64_t entry_n
 class JournalReader {
  public:
   JournalReader(BlobStore& store, const SessionName& session, const JournalBounds& bounds)
-      : store_(store), session_(session), bounds_(bounds) {}
+      : journal{.last_batch_entry = bounds.settled_entry}, store_(store), session_(session), bounds_(bounds) {}
 
   /// Reads the entries that have appeared since the previous call.
   Result<> read_new_entries() {
@@ -123,6 +123,8 @@ class JournalReader {
     for (const std::uint64_t number : entry.void_numbers()) journal.outcomes[number] = ProposalOutcome::Void;
     for (const std::uint64_t number : entry.unresolved_numbers())
       journal.outcomes[number] = ProposalOutcome::Unresolved;
+    if (entry.kind() == journal::Entry::BATCH)
+      journal.last_batch_entry = std::max(journal.last_batch_entry, entry_number);
     is_sealed |= entry.kind() != journal::Entry::BATCH;
     journal.has_closure |= entry.kind() == journal::Entry::CLOSURE;
     return true;
@@ -169,6 +171,13 @@ Result<std::vector<SessionName>> list_sessions(BlobStore& store) {
 Result<> check_entry(BlobStore& store, const SessionName& session, std::uint64_t entry_number) {
   ASSIGN_OR_RETURN(const bool exists, store.has_record(get_entry_key(session, entry_number)));
   return exists ? Result<>() : tl::make_unexpected(make_missing_entry_error(session, entry_number));
+}
+
+Result<> check_batch_entry(BlobStore& store, const SessionName& session, std::uint64_t entry_number) {
+  ASSIGN_OR_RETURN(const auto text, store.read_record(get_entry_key(session, entry_number)));
+  if (journal::Entry entry; text && parse_checked_record(*text, entry) && entry.kind() == journal::Entry::BATCH)
+    return {};
+  return tl::make_unexpected(make_missing_entry_error(session, entry_number));
 }
 
 Result<> check_entries(BlobStore& store, const SessionName& session, std::uint64_t entry_count) {

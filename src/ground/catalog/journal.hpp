@@ -42,6 +42,8 @@ std::string get_entry_key(const SessionName& session, std::uint64_t entry_number
 Result<std::vector<SessionName>> list_sessions(BlobStore& store);
 /// Fails with Conflict if the store lacks the entry.
 Result<> check_entry(BlobStore& store, const SessionName& session, std::uint64_t entry_number);
+/// As check_entry(), for a head. A seal that has taken its number after a restore does not count.
+Result<> check_batch_entry(BlobStore& store, const SessionName& session, std::uint64_t entry_number);
 /// Fails with Conflict unless the session has at least `entry_count` entries, and all of them are intact.
 Result<> check_entries(BlobStore& store, const SessionName& session, std::uint64_t entry_count);
 /// Fails with AlreadyExists if the entry exists with another content.
@@ -53,6 +55,7 @@ struct SealedJournal {
   std::vector<Proposal> proposals;
   ProposalOutcomes outcomes;
   std::uint64_t last_entry = 0;
+  std::uint64_t last_batch_entry = 0;
   bool has_closure = false;
   std::set<std::string> temporary_keys;  ///< Of the files that interrupted writes of entries have left.
 };

@@ -152,7 +152,7 @@ Result<KnownStores> Recovery::find_unknown_heads(const CatalogState& state, cons
   });
   if (heads.empty()) return heads;
   // Most changed heads are those of open sessions, which one statement covers.
-  Statements statements{{"SELECT node_id, session_id, nonce, last_entry FROM sessions WHERE state <> 'closed'"}};
+  Statements statements{{"SELECT node_id, session_id, nonce, last_batch_entry FROM sessions WHERE state <> 'closed'"}};
   for (int pass = 0; pass < 2 && !heads.empty(); ++pass) {
     ASSIGN_OR_RETURN(const StatementResults results, database_.run_read(std::exchange(statements, {})));
     HistoryHeads last_entries;
@@ -162,7 +162,7 @@ Result<KnownStores> Recovery::find_unknown_heads(const CatalogState& state, cons
     for (auto& [identity, store_heads] : heads) {
       std::erase_if(store_heads, [&](const auto& head) { return head.second <= last_entries[head.first]; });
       for (const auto& [session, number] : store_heads) {
-        statements.push_back({"SELECT node_id, session_id, nonce, last_entry FROM sessions WHERE session_id = $1",
+        statements.push_back({"SELECT node_id, session_id, nonce, last_batch_entry FROM sessions WHERE session_id = $1",
                               {get_session_id(session)}});
       }
     }
@@ -177,7 +177,8 @@ Result<> Recovery::check_store_and_heads(const StoreRow& row, const KnownStores&
   std::optional<EntryName> latest_entry;
   RETURN_IF_ERROR(check_store(database_, store, row, latest_entry));
   if (!heads.contains(row.identity)) return {};
-  for (const auto& [session, number] : heads.at(row.identity)) RETURN_IF_ERROR(check_entry(store, session, number));
+  for (const auto& [session, number] : heads.at(row.identity))
+    RETURN_IF_ERROR(check_batch_entry(store, session, number));
   return {};
 }
 
@@ -333,6 +334,7 @@ Result<StoreRow> Recovery::adopt_store(const CatalogState& state, std::size_t st
 Result<> Recovery::check_journal(const StoreRow& row, const KnownStores& known) {
   BlobStore& store = *locations_[row.identity.index].store;
   HistoryHeads heads = known.contains(row.identity) ? known.at(row.identity) : HistoryHeads();
+  for (const auto& [session, number] : heads) RETURN_IF_ERROR(check_batch_entry(store, session, number));
   ASSIGN_OR_RETURN(const auto rows, database_.read_rows({"SELECT node_id, session_id, nonce, last_entry FROM sessions"
                                                          " WHERE store_id = $1",
                                                          {row.identity.index}}));

@@ -61,13 +61,13 @@ void fail_claimed_offers(std::span<Offer* const> offers, const Error& error, boo
 Result<std::shared_ptr<WriterSession>> WriterSession::open(TransactionGroup& catalog, BlobStore& store,
                                                            std::size_t store_index, std::uint64_t epoch, NodeId node,
                                                            std::uint32_t nonce) {
-  ASSIGN_OR_RETURN(
-      const StatementResults results,
-      catalog.run_write({make_epoch_assertion(epoch),
-                         make_assertion("SELECT is_recovered = 1 FROM catalog_state"),
-                         {"INSERT INTO sessions SELECT COALESCE(MAX(session_id), $1) + 1, $2, $3, $4, 'open', 0, 0, 0"
-                          " FROM sessions WHERE session_id > $1 RETURNING session_id",
-                          {epoch << kSessionSequenceBits, store_index, node, nonce}}}));
+  ASSIGN_OR_RETURN(const StatementResults results,
+                   catalog.run_write(
+                       {make_epoch_assertion(epoch),
+                        make_assertion("SELECT is_recovered = 1 FROM catalog_state"),
+                        {"INSERT INTO sessions SELECT COALESCE(MAX(session_id), $1) + 1, $2, $3, $4, 'open', 0, 0, 0, 0"
+                         " FROM sessions WHERE session_id > $1 RETURNING session_id",
+                         {epoch << kSessionSequenceBits, store_index, node, nonce}}}));
   const SessionName name{node, results.back().rows.at(0)[0].get_unsigned(), nonce};
   auto session = std::make_shared<WriterSession>(catalog, store, store_index, name);
   RETURN_IF_ERROR(store.create_area(get_session_directory(name)));
@@ -237,7 +237,9 @@ Result<> WriterSession::flush_outcomes() {
   std::unique_lock lock(mutex_);
   if (pending_outcomes_.empty()) return {};
   lock.unlock();
-  return journal_proposals({});
+  RETURN_IF_ERROR(journal_proposals({}));
+  // The catalog can then tell if the store is restored to a state before the publication of these proposals.
+  return run_transaction({}).map([](const StatementResults&) {});
 }
 
 Result<> WriterSession::journal_proposals(std::span<Proposal* const> proposals) {
@@ -287,7 +289,8 @@ Result<StatementResults> WriterSession::run_transaction(Statements statements) {
       {id}));
   // Concurrent transactions can commit in either order.
   statements.push_back(
-      {"UPDATE sessions SET last_entry = $2, settled_entry = $3, claim_number = (SELECT claim_number FROM "
+      {"UPDATE sessions SET last_entry = $2, last_batch_entry = $2, settled_entry = $3, claim_number = (SELECT "
+       "claim_number FROM "
        "catalog_state)"
        " WHERE session_id = $1 AND last_entry < $2",
        {id, last_entry, settled_entry}});

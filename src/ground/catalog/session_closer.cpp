@@ -52,7 +52,7 @@ Result<> SessionCloser::run_steps(const SessionName& session, bool should_close)
   ASSIGN_OR_RETURN(
       const StatementResults results,
       run_transaction(session,
-                      {{"INSERT INTO sessions VALUES ($1, $2, $3, $4, 'fenced', 0, 0, 0) ON CONFLICT (session_id)"
+                      {{"INSERT INTO sessions VALUES ($1, $2, $3, $4, 'fenced', 0, 0, 0, 0) ON CONFLICT (session_id)"
                         " DO UPDATE SET state = 'fenced' WHERE sessions.state = 'open'",
                         {id, store_row_.identity.index, session.node, session.nonce}},
                        {"SELECT settled_entry, last_entry, state FROM sessions WHERE session_id = $1", {id}}}));
@@ -102,9 +102,10 @@ Result<> SessionCloser::import_journal(const SessionName& session, const SealedJ
   insertions.add_releases();
   if (is_complete) statements.push_back({"DELETE FROM claims WHERE session_id = $1", {id}});
   statements.push_back(
-      {"UPDATE sessions SET state = $2, last_entry = $3, claim_number = (SELECT claim_number FROM catalog_state)"
+      {"UPDATE sessions SET state = $2, last_entry = $3, last_batch_entry = $4, claim_number = (SELECT claim_number "
+       "FROM catalog_state)"
        " WHERE session_id = $1",
-       {id, is_complete ? "closed" : "imported", journal.last_entry}});
+       {id, is_complete ? "closed" : "imported", journal.last_entry, journal.last_batch_entry}});
   return run_transaction(session, std::move(statements)).map([](const StatementResults&) {});
 }
 

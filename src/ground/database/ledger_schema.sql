@@ -40,7 +40,8 @@ CREATE TABLE IF NOT EXISTS sessions (
   state TEXT NOT NULL CHECK (state IN ('open', 'fenced', 'imported', 'closed')),
   last_entry BIGINT NOT NULL,           -- A store that lacks this entry has been restored.
   settled_entry BIGINT NOT NULL,        -- The proposals up to this entry have their outcome here and in the journal.
-  claim_number BIGINT NOT NULL          -- That of the catalog when last_entry was set.
+  claim_number BIGINT NOT NULL,         -- That of the catalog when last_entry was set.
+  last_batch_entry BIGINT NOT NULL      -- As last_entry, but without the seal and the closure.
 );
 CREATE INDEX IF NOT EXISTS unclosed_sessions ON sessions (store_id) WHERE state <> 'closed';
 CREATE INDEX IF NOT EXISTS sessions_by_recency ON sessions (store_id, claim_number);

@@ -91,7 +91,7 @@ class CatalogOperatorError final : public OperatorError {
     if (setup_.kind == CatalogLost)
       return *file_system_->has_path(directory_ + "/.crossflow/catalog") && may_need_adoption_;
     const auto lacks_entry = [this](const SqlRow& row) {
-      return is_missing(parse_session_name(row), row[3].get_unsigned());
+      return !check_entry(*store_, parse_session_name(row), row[3].get_unsigned());
     };
     return std::ranges::any_of(query_catalog("SELECT node_id, session_id, nonce, last_entry FROM sessions"
                                              " WHERE store_id = $1 AND last_entry > 0"),
@@ -161,16 +161,12 @@ class CatalogOperatorError final : public OperatorError {
       auditor_.set_record_lost({row[0].get_text(), row[1].get_text()}, /*is_lost=*/true);
   }
 
-  [[nodiscard]] bool is_missing(const SessionName& session, std::uint64_t entry_number) const {
-    return !*file_system_->has_path(
-        fmt::format("{}/{}/{}", directory_, kStoreStateDirectory, get_entry_key(session, entry_number)));
-  }
-
   [[nodiscard]] bool knows_missing_entry(const SimulatedHost& host) const {
     for (const auto& [identity, heads] :
          host.get_node()->get_fleet_agent().get_store_checkpoint_replica().get_stores()) {
-      if (identity.index == setup_.store_index &&
-          std::ranges::any_of(heads, [this](const auto& head) { return is_missing(head.first, head.second); }))
+      if (identity.index == setup_.store_index && std::ranges::any_of(heads, [this](const auto& head) {
+            return !check_batch_entry(*store_, head.first, head.second);
+          }))
         return true;
     }
     return false;
@@ -193,6 +189,7 @@ class CatalogOperatorError final : public OperatorError {
   const std::unique_ptr<FileSystem> file_system_ = context_.simulation.get_store_disk().mount_observer();
   const std::vector<NodeIndex> ground_nodes_ = context_.scenario.list_nodes(Role::Ground);
   const std::string directory_ = get_simulated_store_directory(setup_.store_index);
+  const std::unique_ptr<BlobStore> store_ = open_directory_blob_store(*file_system_, directory_, {});
   FileTree backup_;
   SimulatedDisk catalog_backup_{0};
   std::vector<SqlRow> backup_epochs_;

@@ -1,2 +1,2 @@
-crossflow_add_tests(catalog crossflow_catalog crossflow_simulated_catalog crossflow_store_backends)
+crossflow_add_tests(catalog crossflow_fault_trials)
 target_sources(catalog_tests PRIVATE ../store/mock_s3_server.cpp)

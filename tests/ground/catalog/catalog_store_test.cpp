@@ -1,0 +1,195 @@
+// The choice of a store, and what a catalog makes of stores that are wrong, restored or incomplete.
+#include <gmock/gmock.h>
+
+#include "testbed/fault_trials/file_tree.hpp"
+#include "tests/ground/catalog/catalog_site.hpp"
+
+namespace crossflow {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+SampleFile make_small_file(int number) {
+  return {{"acme", std::to_string(number)}, static_cast<std::uint64_t>(number), 100};
+}
+SampleFile make_large_file(int number, std::uint64_t size = 3000) {
+  return {{"acme", std::to_string(number)}, static_cast<std::uint64_t>(number), size, 1000};
+}
+
+void replace_directory(CatalogSite& site, const std::string& directory, const FileTree& tree) {
+  remove_durably(*site.observer, directory);
+  write_tree(*site.observer, directory, tree);
+}
+
+TEST(StoreChoiceTest, UploadGoesToTheStoreWithTheLeastRemainingBytesOfAllNodes) {
+  CatalogSite site("ddd", 1);
+  const auto start_upload = [&](int number, std::uint64_t size) {
+    const auto store = site.start_process();
+    const SampleFile file = make_large_file(number, size);
+    require_value(file.write_segment(*store, 0));
+    return store->find_content_store_index(file.key.file).value();
+  };
+  const std::vector indices{start_upload(0, 90'000), start_upload(1, 5000), start_upload(2, 50'000)};
+  EXPECT_THAT(indices, testing::UnorderedElementsAre(0, 1, 2));
+  EXPECT_EQ(start_upload(3, 60'000), indices[1]);
+  EXPECT_EQ(start_upload(4, 2000), indices[2]);
+}
+
+TEST(StoreChoiceTest, SmallFilesAvoidAFailedStoreWithoutAnError) {
+  CatalogSite site("dd", 1);
+  const auto store = site.start_process();
+  require_value(store->get_guard().check_catalog());
+  site.failing_directory = CatalogSite::get_directory(0);
+  for (int number = 0; number < 20; ++number) {
+    site.now += StoreSelector::kErrorPenalty;
+    EXPECT_EQ(require_value(make_small_file(number).deliver_file(*store)).store_index, 1U);
+  }
+  site.failing_directory.clear();
+  site.now += StoreSelector::kErrorPenalty;
+  std::set<std::size_t> indices;
+  for (int number = 20; number < 40; ++number)
+    indices.insert(require_value(make_small_file(number).deliver_file(*store)).store_index);
+  EXPECT_THAT(indices, ElementsAre(0, 1));
+}
+
+TEST(StoreChoiceTest, UploadMovesOnceItsStoreHasFailedForAWhile) {
+  CatalogSite site("dd", 1);
+  const auto store = site.start_process();
+  const SampleFile file = make_large_file(1);
+  require_value(file.write_segment(*store, 0));
+  const std::size_t first_index = store->find_content_store_index(file.key.file).value();
+  site.failing_directory = CatalogSite::get_directory(first_index);
+  EXPECT_FALSE(file.write_segment(*store, 1));
+  site.now += 1s;
+  EXPECT_FALSE(file.write_segment(*store, 1));
+  EXPECT_THAT(require_value(store->get_status(file.key, kStartTime)).stored_segments, ElementsAre(0));
+  site.now += 2s;
+  EXPECT_FALSE(file.write_segment(*store, 1));
+  EXPECT_EQ(require_value(file.deliver_file(*store)).store_index, 1 - first_index);
+  site.failing_directory.clear();
+  require_value(store->collect_staging(kStartTime));
+  EXPECT_THAT(site.take_releases(file.key.file, file.release.name), ElementsAre(file.content));
+  require_value(store->get_guard().check_store(1 - first_index));
+  EXPECT_THAT(site.list_leftovers("acme"), IsEmpty());
+}
+
+TEST(StoreSelectorTest, OmitsASlowOrHangingStoreUntilItsLatencyExpires) {
+  TimePoint now;
+  StoreSelector selector(3, [&] { return now; }, /*seed=*/1);
+  for (const auto& [index, latency] : {std::pair(0, 10ms), std::pair(1, 30ms), std::pair(2, 500ms)})
+    selector.measure_write(index, 0, 0, [&, latency = latency] { return now += latency; });
+  EXPECT_THAT(selector.list_candidates({}), ElementsAre(0, 1));
+  selector.measure_write(0, 0, 0, [&] {
+    now += 2s;
+    EXPECT_THAT(selector.list_candidates({}), ElementsAre(1));
+    return true;
+  });
+  now += StoreSelector::kLatencyLifetime;
+  EXPECT_THAT(selector.list_candidates({}), ElementsAre(0, 1, 2));
+}
+
+class RestoredStoreTest : public testing::Test {
+ protected:
+  RestoredStoreTest() {
+    require_value(kept_file.deliver_file(*store));
+    backup = read_tree(*site.observer, directory);
+    catalog_backup = site.catalog.take_snapshot();
+    require_value(lost_file.deliver_file(*store));
+    known = store->get_guard().get_announcement();
+    replace_directory(site, directory, backup);
+  }
+
+  CatalogSite site{"d", 1};
+  const std::string directory = CatalogSite::get_directory(0);
+  std::unique_ptr<CatalogStore> store = site.start_process();
+  const SampleFile kept_file = make_small_file(1);
+  const SampleFile lost_file = make_small_file(2);
+  FileTree backup;
+  std::optional<SimulatedDisk> catalog_backup;
+  KnownStores known;
+};
+
+TEST_F(RestoredStoreTest, GivesNoReceiptForALostFileAndTakesNoNewOne) {
+  EXPECT_THAT(describe_result(store->get_status(lost_file.key, kStartTime)), HasSubstr("restored or incomplete"));
+  EXPECT_EQ(store->get_closure_count(0), 1U);
+  EXPECT_FALSE(make_small_file(3).deliver_file(*store));
+  EXPECT_THAT(describe_result(make_small_file(3).deliver_file(*site.start_process())),
+              HasSubstr("restored or incomplete"));
+}
+
+TEST_F(RestoredStoreTest, AfterAnAdoptionOnlyTheOperatorDecidesAboutALostFile) {
+  EXPECT_THAT(require_value(store->get_guard().adopt_stores(std::nullopt, /*may_create=*/false)),
+              ElementsAre(directory));
+  EXPECT_TRUE(require_value(store->get_status(kept_file.key, kStartTime)).record);
+  EXPECT_THAT(describe_result(lost_file.deliver_file(*store)),
+              HasSubstr("nothing shows whether its tenant has had it"));
+  require_value(store->get_guard().check_catalog());
+  EXPECT_THAT(store->list_unresolved_files(), ElementsAre(lost_file.key.file));
+  require_value(store->resolve_publication(lost_file.key.file, /*was_published=*/false));
+  const LedgerRecord record = require_value(lost_file.deliver_file(*store));
+  EXPECT_THAT(site.take_releases(lost_file.key.file, lost_file.release.name), ElementsAre(lost_file.content));
+
+  // The catalog's backup has neither the adoption nor the resolution.
+  site.catalog.restore_snapshot(std::move(*catalog_backup));
+  store = site.start_process();
+  require_value(store->get_guard().adopt_stores(std::nullopt, /*may_create=*/false));
+  EXPECT_EQ(require_value(store->get_status(lost_file.key, kStartTime)).record, record);
+}
+
+TEST_F(RestoredStoreTest, OnlyTheFleetNoticesARestoreTogetherWithTheCatalog) {
+  site.catalog.restore_snapshot(std::move(*catalog_backup));
+  store = site.start_process();
+  require_value(store->get_guard().check_catalog());
+  store->get_guard().set_known_stores(known, /*is_urgent=*/true, kStartTime);
+  EXPECT_THAT(describe_result(lost_file.deliver_file(*store)), HasSubstr("restored or incomplete"));
+  require_value(store->get_guard().adopt_stores(std::nullopt, /*may_create=*/false));
+  require_value(make_small_file(3).deliver_file(*store));
+  EXPECT_GT(store->get_guard().get_announcement().begin()->first.generation, known.begin()->first.generation);
+}
+
+TEST(CatalogStoreTest, DeletedTombstoneMakesAPublicationUnresolvedInsteadOfRepeatingIt) {
+  const SampleFile file = make_small_file(1);
+  CatalogSite site("d", 1);
+  // The node dies directly after its rename.
+  const auto dying_store = site.start_process({[&] { return !*site.observer->has_path("store-0/acme/1"); }});
+  EXPECT_FALSE(file.deliver_file(*dying_store));
+  EXPECT_THAT(site.take_releases(file.key.file, file.release.name), ElementsAre(file.content));
+  remove_durably(*site.observer, "store-0/.crossflow/publishing");
+  const auto store = site.start_process();
+  EXPECT_THAT(describe_result(file.deliver_file(*store)), HasSubstr("nothing shows"));
+  EXPECT_EQ(site.count_rows("releases"), 0U);
+  require_value(store->resolve_publication(file.key.file, /*was_published=*/true));
+  EXPECT_EQ(require_value(file.deliver_file(*store)).release, file.release);
+  EXPECT_EQ(site.count_rows("releases"), 1U);
+  EXPECT_THAT(site.take_releases(file.key.file, file.release.name), IsEmpty());
+}
+
+TEST(CatalogStoreTest, OccupiedPathDelaysOnlyItsFileAndKeepsItsSegments) {
+  CatalogSite site("d", 1);
+  const auto store = site.start_process();
+  const SampleFile file = make_large_file(1);
+  require_value(store->get_guard().check_catalog());
+  require_value(create_directories(*site.observer, "store-0/acme/1/foreign"));
+  EXPECT_THAT(describe_result(file.deliver_file(*store)),
+              testing::StartsWith("conflict: cannot publish store-0/acme/1"));
+  require_value(make_small_file(2).deliver_file(*store));
+  remove_durably(*site.observer, "store-0/acme/1");
+  EXPECT_TRUE(require_value(file.commit_file(*store)).record);
+}
+
+TEST(CatalogStoreTest, FullSessionIsReplacedAndClosed) {
+  CatalogSite site("d", 1);
+  const auto store = site.start_process();
+  for (int number = 0; number < 4100; ++number) require_value(store->cancel_file(make_small_file(number).key));
+  require_value(store->get_guard().check_store(0));
+  EXPECT_EQ(site.count_rows("sessions WHERE state = 'open'"), 1U);
+  EXPECT_EQ(site.count_rows("sessions WHERE state = 'closed'"), 1U);
+  site.catalog.restore_snapshot(SimulatedDisk(0));
+  require_value(site.start_process()->get_guard().adopt_stores(std::nullopt, /*may_create=*/false));
+  EXPECT_EQ(site.count_rows("files"), 4100U);
+}
+
+}  // namespace
+}  // namespace crossflow

@@ -1,0 +1,235 @@
+"""A fleet with a catalog keeps its promises under load while ground nodes, the database and stores fail."""
+
+import random
+import shutil
+import signal
+import sqlite3
+import threading
+import time
+from collections import Counter
+from contextlib import closing, contextmanager
+from pathlib import Path
+
+import pytest
+from local_fleet import TENANT, link_nodes, run_crossflow, wait_until
+from postgres_server import PostgresServer
+
+SEGMENT_BYTES = 5 << 20
+
+
+def make_content(number):
+    size = 2 * SEGMENT_BYTES + 1 if number % 100 == 7 else 1 + number * 997 % 20_000
+    return random.Random(number).randbytes(size)
+
+
+class Site:
+    """One satellite, and two ground nodes that share two directory stores."""
+
+    def __init__(self, fleet, catalog):
+        self.fleet = fleet
+        self.stores = [fleet.directory / f"store-{index}" for index in range(2)]
+        self.source = fleet.add_node("source", "satellite", min_segment_bytes=SEGMENT_BYTES)
+        station = fleet.add_node("station", "station")
+        link_nodes(self.source, station, 1000)
+        self.grounds = []
+        for index, store in enumerate(self.stores):
+            store.mkdir()
+            settings = {"locations": self.stores, "catalog": catalog}
+            self.grounds.append(fleet.add_node(f"ground-{index}", "ground", store=settings))
+            link_nodes(station, self.grounds[-1], 1000)
+        self.file_count = 0
+        self.release_counts = Counter()
+        self.wrong_files = []
+
+    def submit_file(self, number):
+        target = f"/v1/transfers?tenant={TENANT}&file_id=file-{number}&name=image"
+        response = self.source.send_request("POST", target, make_content(number))
+        assert response.status in (200, 201), response.text
+
+    def take_releases(self):
+        """Removes each release at once, as a tenant may, so that only the ledger can prevent a second one."""
+        for store in self.stores:
+            for directory in list((store / TENANT).glob("*")):
+                number = int(directory.name.removeprefix("file-"))
+                if (directory / "image").read_bytes() != make_content(number):
+                    self.wrong_files.append(number)
+                self.release_counts[number] += 1
+                shutil.rmtree(directory)
+
+    @contextmanager
+    def run_load(self):
+        """Submits up to 100 files a second, and then checks that each is released exactly once."""
+        stop = threading.Event()
+
+        def submit_files():
+            while not stop.wait(0.01):
+                self.submit_file(self.file_count)
+                self.file_count += 1
+                self.take_releases()
+
+        self.fleet.start_nodes()
+        thread = threading.Thread(target=submit_files)
+        thread.start()
+        try:
+            self.wait_for_receipts()
+            yield
+            self.wait_for_receipts()
+            assert thread.is_alive()
+        finally:
+            stop.set()
+            thread.join()
+        for is_repetition in False, True:
+            for number in range(self.file_count if is_repetition else 0):
+                self.submit_file(number)
+            wait_until(lambda: self.source.get_report()["spool"]["files"] == 0)
+            self.take_releases()
+            assert self.release_counts == Counter(range(self.file_count))
+        assert self.wrong_files == []
+
+    def get_receipt_count(self):
+        return self.source.get_report()["sender"]["acknowledged_files"]
+
+    def wait_for_receipts(self, count=30):
+        """Waits for the receipts of files that are submitted from now on."""
+        expected_count = self.file_count + count
+        wait_until(lambda: self.get_receipt_count() >= expected_count)
+
+    def wait_for_fault(self, ground, text):
+        wait_until(lambda: text in " ".join(ground.get_faults().values()))
+
+    def stop_grounds(self):
+        for ground in self.grounds:
+            ground.stop(signal.SIGKILL)
+
+
+@pytest.fixture
+def sqlite_site(fleet):
+    return Site(fleet, fleet.directory / "catalog.db")
+
+
+def copy_database(source, target):
+    with closing(sqlite3.connect(source)) as reader, closing(sqlite3.connect(target)) as writer:
+        reader.backup(writer)
+
+
+def remove_database(fleet):
+    for path in fleet.directory.glob("catalog.db*"):
+        path.unlink()
+
+
+def test_killed_ground_nodes_release_each_file_once(sqlite_site):
+    site, choices = sqlite_site, random.Random(1)
+    with site.run_load():
+        for _ in range(6):
+            for ground in choices.sample(site.grounds, choices.randint(1, 2)):
+                ground.stop(signal.SIGKILL)
+            site.fleet.start_nodes()
+            site.wait_for_receipts()
+
+
+@pytest.mark.parametrize("backup_precedes_start", [False, True])
+def test_restored_catalog_regains_its_files_from_the_stores(fleet, sqlite_site, backup_precedes_start):
+    site = sqlite_site
+    with site.run_load():
+        copy_database(fleet.directory / "catalog.db", fleet.directory / "backup.db")
+        if backup_precedes_start:
+            site.stop_grounds()
+            fleet.start_nodes()
+        site.wait_for_receipts()
+        site.stop_grounds()
+        remove_database(fleet)
+        shutil.copy(fleet.directory / "backup.db", fleet.directory / "catalog.db")
+        fleet.start_nodes()
+        if backup_precedes_start:
+            site.wait_for_fault(site.grounds[0], "or with a later state of it")
+            adopt_stores(site.grounds[0])
+
+
+def adopt_stores(ground, *options):
+    wait_until(lambda: ground.send_request("POST", "/v1/stores/adopt?" + "&".join(options)).status == 200, interval_s=0.5)
+
+
+def test_lost_catalog_is_rebuilt_only_by_a_command(fleet, sqlite_site):
+    site = sqlite_site
+    with site.run_load():
+        remove_database(fleet)
+        for ground in site.grounds:
+            site.wait_for_fault(ground, "another catalog")
+        adopt_stores(site.grounds[1])
+
+
+def test_new_files_avoid_an_unmounted_store(fleet, sqlite_site):
+    site = sqlite_site
+    with site.run_load():
+        site.stores[0].rename(fleet.directory / "unmounted")
+        site.stores[0].mkdir()
+        site.wait_for_fault(site.grounds[0], "holds no delivery store")
+        site.wait_for_receipts(100)
+        assert list(site.stores[0].iterdir()) == []
+        (fleet.directory / "unmounted").rename(site.stores[0])
+
+
+def test_nothing_is_acknowledged_or_lost_while_the_database_is_down(fleet):
+    with PostgresServer() as server:
+        site = Site(fleet, server.uri)
+        with site.run_load():
+            server.kill_process()
+            submitted_count = site.file_count + 1
+            for ground in site.grounds:
+                site.wait_for_fault(ground, server.address)
+            wait_until(lambda: site.file_count > submitted_count + 100)
+            assert site.get_receipt_count() <= submitted_count
+            assert max(site.release_counts) < submitted_count
+            server.start_process()
+
+
+@pytest.mark.parametrize("fault", ["killed", "frozen"])
+def test_standby_takes_over_from_a_primary(fleet, fault):
+    with PostgresServer() as primary, PostgresServer(primary) as standby:
+        primary.require_synchronous_standby()
+        site = Site(fleet, f"postgresql://crossflow@{primary.address},{standby.address}/postgres")
+        with site.run_load():
+            primary.kill_process() if fault == "killed" else primary.send_signal(signal.SIGSTOP)
+            standby.promote_standby()
+            promotion_time, receipt_count = time.monotonic(), site.get_receipt_count()
+            wait_until(lambda: site.get_receipt_count() > receipt_count)
+            print(f"receipts resumed {time.monotonic() - promotion_time:.1f} s after the promotion")
+
+
+def test_former_primary_releases_nothing_beside_its_successor(fleet):
+    with PostgresServer() as primary, PostgresServer(primary) as standby:
+        site = Site(fleet, primary.uri)
+        with site.run_load():
+            standby.promote_standby()
+            site.wait_for_receipts()  # The successor lacks these.
+            site.grounds[1].stop()
+            site.grounds[1].settings["store"]["catalog"] = standby.uri
+            site.grounds[1].start()
+            site.wait_for_fault(site.grounds[0], "or with a later state of it")
+            site.wait_for_receipts()
+
+
+def test_ground_nodes_with_separate_catalogs_are_refused(fleet, sqlite_site):
+    site = sqlite_site
+    site.grounds[1].settings["store"] = {"locations": site.stores, "catalog": fleet.directory / "other.db"}
+    site.grounds[0].start()
+    wait_until(lambda: all((store / ".crossflow/catalog").exists() for store in site.stores))
+    with site.run_load():
+        site.wait_for_fault(site.grounds[1], "All ground nodes must share one catalog")
+
+
+@pytest.mark.parametrize("has_catalog", [False, True])
+def test_store_is_refused_after_its_catalog_setting_changes(fleet, has_catalog):
+    fleet.catalog = ""
+    settings = [{"locations": [fleet.store_directory]}]
+    settings.insert(0 if has_catalog else 1, settings[0] | {"catalog": fleet.directory / "catalog.db"})
+    ground = fleet.add_node("ground", "ground", store=settings[0])
+    ground.start()
+    wait_until(lambda: ground.send_request("GET", "/v1/stores").json["stores"][0]["id"])
+    ground.stop()
+    paths = set(Path(fleet.store_directory).rglob("*"))
+    ground.settings["store"] = settings[1]
+    ground.start()
+    expected = "has a catalog, which store.catalog must name" if has_catalog else "which has no catalog"
+    wait_until(lambda: expected in run_crossflow("store", "show", "--socket", ground.socket_path).stdout)
+    assert set(Path(fleet.store_directory).rglob("*")) == paths
