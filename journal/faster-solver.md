@@ -82,9 +82,11 @@ Random fleets and the tests are not scaled, so they keep the interval that their
 
 So the 0.80 of that scenario was mostly the testbed's. `emulate` selects 5 ms for its links, so a real run needs `--poll-interval-ms 1` to behave as flight nodes do.
 
+With `core_slowdown = 5`, 3,000 satellites now have an efficiency of .936 and a worst share of .882 ([all results](file-order.md#results)). 6,000 were not simulated.
+
 ## What remains
 
-1. The two time scales. The solver alone cannot reach 0.80 at 6,000 satellites with a slow core: 165 ms times five is still 0.8 s. The study's prototype, a fleet plan and a round for each domain
+1. The two time scales. The solver alone is unlikely to reach 0.80 at 6,000 satellites with a slow core: 165 ms times five is still 0.8 s. The study's prototype, a fleet plan and a round for each domain
    within the plan's border quotas, raised .15 to .76 with compact domains. It cost .03 with a fast solver, and never ran with faults, partitions or minimum rates.
    A domain's round should add its own term to `estimate_solver_time`.
 2. Pricing and potential updates are about equal parts of the simplex. A link's second arc and a tenant's later tiers need no pricing until the earlier arc is saturated, which could halve the first.

@@ -14,7 +14,7 @@ The guess was that 2 caused 3. The trace showed otherwise: the tail begins after
 filled its satellite's links for a second or two, and waited 0.55 s for its first grant. No account can repay a tenant that fills its links. That wait was longer than a real node's,
 and [correcting the simulator](faster-solver.md#the-simulator) raised the share to .865.
 
-A simulation of `full_size` takes five to twelve CPU minutes. The search therefore used a fluid model, which calls the real `solve_round` four times a second and applies its grants at once, in 3 s.
+A simulation of `full_size` takes five to twenty CPU minutes. The search therefore used a fluid model, which calls the real `solve_round` four times a second and applies its grants at once, in 3 s.
 For a541ae8's order it ends seeds 9141 to 9143 at 147, 166 and 158 s, and the simulator at 148, 165 and 159.
 
 ## Size before hops
@@ -52,6 +52,25 @@ From a ratio of 0.4, the flow gets an early rate, which fills its links at 0.8. 
 
 On six seeds that were not traced, the model's end fell from 136 to 169 s (mean 150) to 126 to 146 s (mean 135). The medium files' mean latency rose from 30.0 to 31.7 s, and the small files' stayed at 0.4 s.
 
+## Results
+
+Single simulations with 1 ms polls. The figures in parentheses are a541ae8's with its own simulator, so the gain in shares is mostly that of the timing.
+
+| Run | Efficiency | Worst share | Last receipt, s | Small p99; the least that the shares allow, s |
+| --- | --- | --- | --- | --- |
+| `full_size` 9141, scale 0.02, 32 ground nodes | .949 (.947) | .872 (.800) | 135 (148) | 0.40; 0.14 |
+| 9142, `core_slowdown = 5` | .948 (.948) | .896 (.822) | Not drained | 0.32 |
+| 9144, not traced | .948 | .902 | 132 | 0.48 |
+| 9145, not traced | .949 | .890 | 146 | 0.31 |
+| 9146, not traced, `core_slowdown = 5` | .948 | .896 | Not drained | 0.32 |
+| 3,000 satellites, seed 45, 62 s, `core_slowdown = 5` | .936 (.931) | .882 (.72) | Not drained | 19.7; 17.7 |
+
+The other runs have scale 0.01 and three ground nodes. The parentheses of the last row are the study's, for 70 s with the same corrections and slowdown. That run's slowest small files were on board at second 0.
+Those that arrived between seconds 20 and 52 have a p99 of 0.17 s, not 21. On `narrow_mesh` above, the small p99 of 9.5 s is still three times its least.
+
+Of the 172 random fleets of up to 40 satellites among seeds 400001 to 400240, four violate promise 4, and five did before. All four did before too, and the same two miss the efficiency.
+The median of the worst shares is .934 against .933, and their 10th percentile .869 against .881.
+
 ## Starting at the share: not adopted
 
 `experiments/share-start.patch` lets a new file of a tenant without a backlog leave at once, on every link, at the part of the share that the tenant does not use.
@@ -75,3 +94,4 @@ That does not justify a ninth send path. The missing part is routes, which a rou
 2. A spool that is about to refuse files should go first, and a deadline should hold across satellites. Both fit the form of `EarlyRate`: a bounded rate with a better rank. They need new fields in `FlowState`.
 3. The link time ignores other tenants on the satellite, and neighbors that share links. The factor 0.4 covers both. The minimum cuts of the Nash levels could give the exact rate.
 4. The last round of a file is still paced over a whole period, which adds about 0.1 s.
+5. Trace the small files of `narrow_mesh`. The least latency ignores the satellites' own links, so part of the factor of three may be the bound's.
