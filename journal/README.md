@@ -74,6 +74,7 @@ its paths; [the manual](../README.md#manual) describes today's. [`bugs`](bugs/) 
 - [Five years of records](record-packs.md)
 - [Store identity, tenant access, and checks of keys and plans](store-identity.md)
 - [Store faults that affect only some files](store-faults.md)
+- [Slow stores: queues on the ground, and a window for large writes](slow-stores.md)
 - [The speed of the delivery stores](store-speed.md)
 - [Disk I/O of the delivery store](storage-io.md)
 - [Small files into a directory store](small-files.md)
