@@ -27,7 +27,9 @@ void WriteWindow::record_segment(std::uint64_t file_hash, std::uint32_t segment_
   if (last_segment_indices_.size() == kMaxTrackedFileCount) last_segment_indices_.clear();
   const auto [position, is_new] = last_segment_indices_.try_emplace(file_hash, segment_index);
   if (is_new || segment_index <= position->second) return;
-  writer_count_ += (segment_index - std::exchange(position->second, segment_index) - writer_count_) / 4;
+  const double gap = segment_index - std::exchange(position->second, segment_index);
+  writer_count_ += (gap - writer_count_) / 4;
+  if (round_start_time_ == TimePoint::min()) size_ = std::min(size_, std::max(1.0, kInitialSize / gap));
 }
 
 OptionalTime WriteWindow::get_start_time() const {
@@ -35,8 +37,8 @@ OptionalTime WriteWindow::get_start_time() const {
 }
 
 void WriteWindow::start_write(TimePoint now) {
-  if (running_count_ == 0 && now > pause_end_time_ + kIdleTimeout) {
-    size_ = std::max(size_, kInitialSize);
+  if (running_count_ == 0 && round_start_time_ != TimePoint::min() && now > pause_end_time_ + kIdleTimeout) {
+    size_ = std::max({size_, 1.0, kInitialSize / writer_count_});
     excess_round_count_ = min_size_round_count_ = 0;
   }
   round_max_running_count_ = std::max(round_max_running_count_, ++running_count_);

@@ -26,7 +26,7 @@ class WriteWindow {
   void finish_write(TimePoint start_time, std::optional<Duration> latency, TimePoint now);
 
  private:
-  static constexpr double kInitialSize = 4;
+  static constexpr double kInitialSize = 4;  ///< Of all nodes that share a file.
   static constexpr Duration kCommonTarget = 400ms;
 
   void finish_round(Duration latency);

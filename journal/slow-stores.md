@@ -1,0 +1,1 @@
+# Slow stores: queues on the ground, and a window for large writes

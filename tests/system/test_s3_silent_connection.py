@@ -1,0 +1,35 @@
+"""A connection to the S3 server goes silent without a reset, as after the failover of a load balancer."""
+
+import re
+
+import pytest
+import test_tenant_delivery
+from local_fleet import create_fleet
+from minio_server import BUCKET
+
+site, proxy = test_tenant_delivery.site, test_tenant_delivery.proxy
+
+
+class SilentHandler(test_tenant_delivery.ProxyHandler):
+    """Never answers the first request that matches server.request_pattern."""
+
+    def do_PUT(self):
+        if self.server.has_been_silent or not re.match(self.server.request_pattern, self.requestline):
+            return self.do_GET()
+        self.server.has_been_silent = self.close_connection = True
+        self.rfile.read()  # Until the client closes the connection.
+
+    do_POST = do_PUT
+
+
+@pytest.mark.parametrize("request_pattern", ["PUT .*partNumber", "POST .*uploadId"])
+def test_silent_request_is_repeated_on_another_connection(proxy, tmp_path, request_pattern):
+    proxy.RequestHandlerClass, proxy.request_pattern, proxy.has_been_silent = SilentHandler, request_pattern, False
+    path = tmp_path / "scene"
+    path.write_bytes(bytes(12_000_000))
+    with create_fleet() as fleet:
+        source = fleet.add_chain()
+        fleet.nodes["ground"].settings["store"] = {"locations": [f"s3://{BUCKET}"]}
+        fleet.start_nodes()
+        source.send_files("--wait", "--timeout", "50", path)
+    assert proxy.has_been_silent
