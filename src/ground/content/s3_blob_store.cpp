@@ -176,6 +176,10 @@ class S3BlobStore final : public BlobStore {
     return open_s3_object(client_, key, response.content_length);
   }
 
+  Result<std::unique_ptr<File>> open_small_release(const std::string& release_path) override {
+    return download_s3_object(client_, client_.get_settings().prefix + release_path);
+  }
+
   Result<> remove_release(const Attempt& attempt) override { return remove_record(attempt.get_key(kObjectArea)); }
 
  private:

@@ -1,6 +1,8 @@
 // A staged copy is an incomplete multipart upload. Its handle has the upload ID, and a line for each part.
 #include <fmt/format.h>
 
+#include <future>
+
 #include "base/core/field_parser.hpp"
 #include "base/crypto/sha256.hpp"
 #include "ground/destinations/destination.hpp"
@@ -131,28 +133,33 @@ class S3Destination final : public Destination {
     return {&client_, get_key(path), handle.substr(0, handle.find('\n'))};
   }
 
-  /// MinIO accepts a key below an object or a delete marker, and then omits it from lists.
+  /// Concurrent files share one probe of their directory, and a positive result is kept briefly.
   Result<bool> is_usable_prefix(const std::string& prefix) {
-    const TimePoint now = TimePoint::clock::now();
-    {
-      const std::lock_guard lock(mutex_);
-      if (now > prefix_expiry_time_) usable_prefixes_.clear();
-      if (usable_prefixes_.contains(prefix)) return true;
+    std::unique_lock lock(mutex_);
+    if (const TimePoint now = TimePoint::clock::now(); now > prefix_expiry_time_) {
+      prefix_probes_.clear();
+      prefix_expiry_time_ = now + kPrefixCacheDuration;
     }
+    std::shared_future<Result<bool>>& entry = prefix_probes_[prefix];
+    if (!entry.valid()) entry = std::async(std::launch::deferred, &S3Destination::probe_prefix, this, prefix);
+    const std::shared_future<Result<bool>> probe = entry;
+    lock.unlock();
+    if (probe.get() != true) forget_prefix(prefix);
+    return probe.get();
+  }
+
+  /// MinIO accepts a key below an object or a delete marker, and then omits it from lists.
+  Result<bool> probe_prefix(const std::string& prefix) {
     const Result<S3Response> response = client_.send_request({.method = "HEAD", .key = get_key(prefix)});
     if (response || (has_error_text(response, "HTTP 400") && is_name_refused(read_first_byte(prefix)))) return false;
     if (response.error().code != ErrorCode::NotFound) return tl::make_unexpected(response.error());
-    if (response.error().message.ends_with(kDeleteMarkerSuffix)) return false;
-    const std::lock_guard lock(mutex_);
-    if (usable_prefixes_.empty()) prefix_expiry_time_ = now + kPrefixCacheDuration;
-    usable_prefixes_.insert(prefix);
-    return true;
+    return !response.error().message.ends_with(kDeleteMarkerSuffix);
   }
 
   /// Precedes each write of an object at `path`.
   void forget_prefix(const std::string& path) {
     const std::lock_guard lock(mutex_);
-    usable_prefixes_.erase(path);
+    prefix_probes_.erase(path);
   }
 
   Result<S3Response> read_first_byte(const std::string& path) {
@@ -173,7 +180,7 @@ class S3Destination final : public Destination {
 
   S3Client client_;
   std::mutex mutex_;
-  std::set<std::string> usable_prefixes_;
+  std::map<std::string, std::shared_future<Result<bool>>> prefix_probes_;
   TimePoint prefix_expiry_time_;
 };
 

@@ -5,6 +5,7 @@
 namespace crossflow {
 namespace {
 
+constexpr std::uint64_t kMaxSmallFileBytes = 1 << 20;
 constexpr char kReadState[] = "SELECT epoch, is_recovered FROM catalog_state";
 
 Result<> check_presence(BlobStore& store) {
@@ -36,7 +37,8 @@ Result<BlobStore*> StoreSet::get_store(const std::string& location) {
 
 Result<std::unique_ptr<File>> StoreSet::open_release(const ListedRelease& release) {
   ASSIGN_OR_RETURN(BlobStore* const store, get_store(release.store_location));
-  auto file = store->open_release(release.record.path);
+  const std::string& path = release.record.path;
+  auto file = release.record.release->size <= kMaxSmallFileBytes ? store->open_small_release(path) : store->open_release(path);
   if (!file && file.error().code == ErrorCode::NotFound) RETURN_IF_ERROR(check_presence(*store));
   return file;
 }

@@ -9,6 +9,8 @@ namespace {
 
 constexpr std::size_t kMinFetchCount = 16;
 constexpr std::size_t kMaxFetchCount = 8192;
+/// Bounds the cost of a query. The comparison of each row applies any further ones.
+constexpr std::size_t kMaxTermCount = 8;
 
 /// The release time and the sequence number.
 using ReleaseKey = std::pair<std::int64_t, std::int64_t>;
@@ -23,45 +25,44 @@ class KeyStream {
         terms_(std::move(terms)),
         position_(position),
         end_time_(end_time),
-        fetch_count_(fetch_count) {}
-
-  /// Adds the queries for the next block of each index.
-  void add_queries(Statements& statements) const {
-    const auto add_query = [&](std::string_view source, SqlValue value) {
-      statements.push_back(
-          {fmt::format("SELECT release_time, sequence FROM {} = $1 AND release_time >= $2 AND release_time < $4"
-                       " AND (release_time > $2 OR sequence > $3) ORDER BY release_time, sequence LIMIT $5",
-                       source),
-           {std::move(value), position_.first, position_.second, end_time_, fetch_count_}});
-    };
-    if (terms_.empty()) add_query("releases WHERE tenant", tenant_);
-    for (const std::int64_t term : terms_) add_query("release_terms WHERE term", term);
+        fetch_count_(fetch_count) {
+    terms_.resize(std::min(terms_.size(), kMaxTermCount));
   }
 
-  /// Takes the results of add_queries() from the start of `results`, and intersects them.
+  /// Adds a query for the next block of each term's entries, with whether each entry has the other terms too.
+  void add_queries(Statements& statements) const {
+    std::vector<SqlValue> parameters{tenant_, position_.first, position_.second, end_time_, fetch_count_};
+    const auto add_query = [&](std::string_view source, std::string_view is_match) {
+      statements.push_back({fmt::format("SELECT release_time, sequence, {} FROM {} = $1 AND release_time >= $2 AND release_time < $4"
+                                        " AND (release_time > $2 OR sequence > $3) ORDER BY release_time, sequence LIMIT $5", is_match, source),
+                            parameters});
+    };
+    if (terms_.empty()) return add_query("releases WHERE tenant", "TRUE");
+    std::string is_match = "TRUE";
+    parameters[0] = terms_[0];
+    for (const std::int64_t term : std::span(terms_).subspan(1)) {
+      parameters.emplace_back(term);
+      is_match += fmt::format(" AND EXISTS (SELECT 1 FROM release_terms WHERE term = ${} AND release_time = entry.release_time"
+                              " AND sequence = entry.sequence)", parameters.size());
+    }
+    for (std::size_t index = 0; index < terms_.size(); ++index) {
+      if (index > 0) std::swap(parameters[0], parameters[4 + index]);
+      add_query("release_terms AS entry WHERE term", is_match);
+    }
+  }
+
+  /// Takes the results of add_queries() from the start of `results`. Each has all matches up to its end, so the rarest
+  /// term sets the pace.
   void accept_results(std::span<const StatementResult>& results) {
-    std::vector<std::vector<ReleaseKey>> blocks(std::max<std::size_t>(terms_.size(), 1));
-    for (std::vector<ReleaseKey>& block : blocks) {
-      for (const SqlRow& row : results.front().rows) block.emplace_back(row[0].get_integer(), row[1].get_integer());
-      results = results.subspan(1);
-    }
-    for (const ReleaseKey& key : blocks[0]) {
-      if (std::ranges::all_of(blocks, [&](const auto& block) { return std::ranges::binary_search(block, key); }))
-        keys_.insert(key);
-    }
-    // All blocks are complete up to `horizon`. The sparsest one then tells how far the next match is at least.
-    ReleaseKey horizon{end_time_, 0};
-    for (const auto& block : blocks) {
-      if (block.size() == fetch_count_) horizon = std::min(horizon, block.back());
-    }
-    position_ = horizon;
-    for (const auto& block : blocks) {
-      if (const auto next = std::ranges::upper_bound(block, horizon); next != block.end()) {
-        position_ = std::max(position_, {next->first, next->second - 1});
-      } else if (block.size() < fetch_count_) {
-        position_ = {end_time_, 0};
+    const std::size_t block_count = std::max<std::size_t>(terms_.size(), 1);
+    for (const StatementResult& block : results.first(block_count)) {
+      for (const SqlRow& row : block.rows) {
+        if (row[2] != 0) keys_.emplace(row[0].get_integer(), row[1].get_integer());
       }
+      position_ = std::max(position_, block.rows.size() < fetch_count_ ? ReleaseKey(end_time_, 0)
+                                          : ReleaseKey(block.rows.back()[0].get_integer(), block.rows.back()[1].get_integer()));
     }
+    results = results.subspan(block_count);
     fetch_count_ = std::min(2 * fetch_count_, kMaxFetchCount);
   }
 

@@ -10,8 +10,8 @@ constexpr std::size_t kMaxReaderCount = 16;
 
 class S3Object final : public File {
  public:
-  S3Object(S3Client& client, std::string key, std::uint64_t size)
-      : client_(client), key_(std::move(key)), size_(size) {}
+  S3Object(S3Client& client, std::string key, std::uint64_t size, std::optional<std::string> content = {})
+      : client_(client), key_(std::move(key)), size_(size), content_(std::move(content)) {}
 
   Result<std::uint64_t> get_size() override { return size_; }
   [[nodiscard]] std::size_t get_max_reader_count() const override { return kMaxReaderCount; }
@@ -19,6 +19,10 @@ class S3Object final : public File {
   Result<> read_vectored(std::uint64_t offset, std::span<const MutableByteView> buffers) override {
     for (BufferCursor cursor(buffers); cursor.get_remaining_bytes() > 0;) {
       const std::size_t size = std::min(cursor.get_remaining_bytes(), kMaxRangeBytes);
+      if (content_ && offset + size <= size_) {
+        cursor.scatter_bytes(as_byte_view(*content_).subspan(std::exchange(offset, offset + size), size));
+        continue;
+      }
       const std::string range = fmt::format("Range: bytes={}-{}", offset, offset + size - 1);
       Result<S3Response> result = client_.send_request({.method = "GET", .key = key_, .headers = {range}});
       // Io would mean an unreadable sector, but a refused request says nothing about the object's bytes.
@@ -45,12 +49,19 @@ class S3Object final : public File {
   S3Client& client_;
   const std::string key_;
   const std::uint64_t size_;
+  const std::optional<std::string> content_;
 };
 
 }  // namespace
 
 std::unique_ptr<File> open_s3_object(S3Client& client, std::string key, std::uint64_t size) {
   return std::make_unique<S3Object>(client, std::move(key), size);
+}
+
+Result<std::unique_ptr<File>> download_s3_object(S3Client& client, std::string key) {
+  ASSIGN_OR_RETURN(S3Response response, client.send_request({.method = "GET", .key = key}));
+  const std::uint64_t size = response.body.size();
+  return std::make_unique<S3Object>(client, std::move(key), size, std::move(response.body));
 }
 
 }  // namespace crossflow

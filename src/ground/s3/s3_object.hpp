@@ -8,5 +8,7 @@ namespace crossflow {
 
 /// Sends no request. `client` must outlive the result.
 std::unique_ptr<File> open_s3_object(S3Client& client, std::string key, std::uint64_t size);
+/// Reads the whole object into memory with one request.
+Result<std::unique_ptr<File>> download_s3_object(S3Client& client, std::string key);
 
 }  // namespace crossflow
