@@ -4,11 +4,12 @@ import json
 import os
 import shutil
 import signal
+import sqlite3
 import subprocess
 import time
 import urllib.error
 import urllib.request
-from contextlib import ExitStack, contextmanager
+from contextlib import ExitStack, closing, contextmanager
 
 import pytest
 import yaml
@@ -17,7 +18,7 @@ from minio_server import BUCKET, MINIO_PROGRAM, MinioServer
 from postgres_server import PostgresServer
 from test_store_access import USER_ID, grant_access
 from test_store_access import pytestmark as needs_root
-from test_tenant_delivery import TenantFixture, read_tree
+from test_tenant_delivery import TenantFixture, read_tree, webhook  # noqa: F401
 
 OTHER_TENANT = "weather"
 
@@ -158,6 +159,38 @@ def test_cursor_and_delivery_continue_after_a_restart_of_the_catalog(site):
         assert json.loads(process.stdout.readline())["file_id"] == "after"
     assert site.run_releases("list", "--cursor", "cursor") == ["after"]
     assert read_tree(site.inbox) == {"before": "before", "after": "after"}
+
+
+def test_restore_of_a_backup_repeats_later_deliveries_and_omits_nothing(site, webhook, monkeypatch):  # noqa: F811
+    """Follows docs/catalog.md."""
+    monkeypatch.setenv("no_proxy", "*")
+    path, deliver = site.directory / "store/.crossflow/catalog.sqlite", ("deliver", "--to", "inbox", *webhook.options)
+    site.send_file("before")
+    assert site.run_releases(*deliver) == ["before"]
+    if site.postgres:
+        site.postgres.run_program("pg_dump", "--format=custom", "--file=catalog.dump", site.postgres.uri)
+    else:  # As the command .backup of sqlite3.
+        with closing(sqlite3.connect(path)) as source, closing(sqlite3.connect(site.directory / "backup")) as backup:
+            source.backup(backup)
+    site.send_file("after")
+    assert site.run_releases(*deliver) == ["after"]
+    assert site.run_releases("list", "--cursor", "cursor") == ["before", "after"]
+    (site.inbox / "after").unlink()
+
+    site.ground.stop()
+    if site.postgres:
+        options = "--clean", "--if-exists", "--single-transaction", "--dbname", site.postgres.uri
+        site.postgres.run_program("pg_restore", *options, "catalog.dump")
+    else:
+        for old_path in path.parent.glob("catalog.sqlite*"):
+            old_path.unlink()
+        shutil.copy(site.directory / "backup", path)
+    site.ground.start()
+    site.send_file("new")
+    assert site.run_releases("list", "--cursor", "cursor") == ["after", "new"]
+    assert sorted(site.run_releases(*deliver)) == ["after", "new"]
+    assert read_tree(site.inbox) == {name: name for name in ("before", "after", "new")}
+    assert (len(webhook.events), len({event["id"] for event in webhook.events})) == (4, 3)
 
 
 def test_commands_policy_and_entitlements_outlast_the_state_of_the_ground_node(site):

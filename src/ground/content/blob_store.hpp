@@ -97,7 +97,9 @@ class BlobStore {
   /// Needs only read access. Fails with NotFound if the tenant has removed the file.
   virtual Result<std::unique_ptr<File>> open_release(const std::string& release_path) = 0;
   /// As open_release(), for a caller that will read all of a file that fits in memory. That saves a bucket a request.
-  virtual Result<std::unique_ptr<File>> open_small_release(const std::string& release_path) { return open_release(release_path); }
+  virtual Result<std::unique_ptr<File>> open_small_release(const std::string& release_path) {
+    return open_release(release_path);
+  }
   /// Removes a released file, as its tenant may. Succeeds if it is gone.
   virtual Result<> remove_release(const Attempt& attempt) = 0;
 };

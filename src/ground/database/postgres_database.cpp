@@ -15,6 +15,7 @@ namespace {
 /// After this silence, the servers are asked whether another has become the primary.
 constexpr Duration kProbeDelay = 500ms;
 constexpr Duration kReplyTimeout = 30s;
+constexpr Duration kSearchInterval = 10s;
 /// A server accepts 100 connections by default, which all nodes and commands share.
 constexpr std::ptrdiff_t kMaxConnectionCount = 8;
 
@@ -106,6 +107,7 @@ class PostgresDatabase final : public Database {
   TransactionResult run_transaction(const Statements& statements, bool is_write, const std::string& script) {
     if (is_write && !is_writable_)
       return make_rollback_error({ErrorCode::InvalidArgument, get_name() + " is open for reading"});
+    start_periodic_search();
     connection_slots_.acquire();
     TransactionResult results = run_on_primary(statements, is_write, script);
     connection_slots_.release();
@@ -135,6 +137,16 @@ class PostgresDatabase final : public Database {
     TransactionResult results = connection->run_transaction(statements, is_write, script, handle_silence);
     if (connection->is_usable()) primary->pool.return_connection(std::move(connection));
     return results;
+  }
+
+  /// A former primary that still runs answers every query, with nothing new.
+  void start_periodic_search() {
+    const std::lock_guard lock(primary_mutex_);
+    const TimePoint now = TimePoint::clock::now();
+    if (servers_.size() == 1 || now < periodic_search_time_) return;
+    if (periodic_search_.valid() && periodic_search_.wait_for(0s) != std::future_status::ready) return;
+    periodic_search_time_ = now + kSearchInterval;
+    periodic_search_ = std::async(std::launch::async, [this] { std::ignore = find_primary(); });
   }
 
   std::shared_ptr<Primary> get_primary() {
@@ -199,6 +211,9 @@ class PostgresDatabase final : public Database {
   std::mutex search_mutex_;
   std::atomic<std::uint64_t> search_count_ = 0;
   Result<> search_result_;
+  // Guarded by primary_mutex_. The destructor of the last member waits for the search, which uses the others.
+  TimePoint periodic_search_time_ = TimePoint::clock::now() + kSearchInterval;
+  std::future<void> periodic_search_;
 };
 
 }  // namespace

@@ -38,7 +38,8 @@ Result<BlobStore*> StoreSet::get_store(const std::string& location) {
 Result<std::unique_ptr<File>> StoreSet::open_release(const ListedRelease& release) {
   ASSIGN_OR_RETURN(BlobStore* const store, get_store(release.store_location));
   const std::string& path = release.record.path;
-  auto file = release.record.release->size <= kMaxSmallFileBytes ? store->open_small_release(path) : store->open_release(path);
+  auto file =
+      release.record.release->size <= kMaxSmallFileBytes ? store->open_small_release(path) : store->open_release(path);
   if (!file && file.error().code == ErrorCode::NotFound) RETURN_IF_ERROR(check_presence(*store));
   return file;
 }

@@ -1,5 +1,7 @@
 #include <fmt/format.h>
 
+#include <semaphore>
+
 #include "daemon/http/request_parameters.hpp"
 #include "ground/queries/release_api.hpp"
 #include "ground/queries/release_output.hpp"
@@ -8,6 +10,9 @@
 namespace crossflow {
 namespace {
 
+/// Queries leave most of a ground node's database connections to its receipts.
+constexpr std::ptrdiff_t kMaxQueryCount = 3;
+constexpr Duration kQueueTimeout = 10s;
 constexpr std::string_view kMetadataPrefix = "metadata.";
 
 std::string encode_release(const ListedRelease& release) {
@@ -51,7 +56,6 @@ Result<HttpResponse> list_releases(const std::shared_ptr<OpenCatalog>& catalog, 
   if (is_log) query.order = ReleaseOrder::Log;
   ASSIGN_OR_RETURN(query.includes_losses, get_choice(request, "losses", "false", "true"));
   ASSIGN_OR_RETURN(query.max_count, get_number_parameter(request, "limit", kMaxReleasePageSize, kMaxReleasePageSize));
-  RETURN_IF_ERROR(request.reserve_large_response());
   ASSIGN_OR_RETURN(const CatalogReader reader, catalog->start_query());
   ASSIGN_OR_RETURN(const ReleasePage page, read_release_page(reader, query));
   std::vector<std::string> releases;
@@ -71,7 +75,6 @@ Result<HttpResponse> get_release(const std::shared_ptr<OpenCatalog>& catalog, co
 Result<HttpResponse> get_usage(const std::shared_ptr<OpenCatalog>& catalog, const HttpRequest& request) {
   ASSIGN_OR_RETURN(const auto tenant, get_authorized_tenant(request));
   ASSIGN_OR_RETURN(const Period period, get_period(request));
-  RETURN_IF_ERROR(request.reserve_large_response());
   ASSIGN_OR_RETURN(const CatalogReader reader, catalog->start_query());
   ASSIGN_OR_RETURN(const UsageReport report, query_usage(reader, tenant, period, request.caller.is_operator));
   return HttpResponse{.body = encode_usage_response(report)};
@@ -80,8 +83,18 @@ Result<HttpResponse> get_usage(const std::shared_ptr<OpenCatalog>& catalog, cons
 }  // namespace
 
 std::vector<HttpRoute> make_release_routes(const std::shared_ptr<OpenCatalog>& catalog) {
-  const auto make_route = [&](const char* path, std::vector<std::string> parameters, auto handler) {
-    return HttpRoute{"GET", path, std::move(parameters), std::bind_front(handler, catalog), /*admits_tenants=*/true};
+  const auto query_slots = std::make_shared<std::counting_semaphore<kMaxQueryCount>>(kMaxQueryCount);
+  const auto make_route = [&](const char* path, std::vector<std::string> parameters, auto run_query) {
+    const auto handler = [=](const HttpRequest& request) -> Result<HttpResponse> {
+      RETURN_IF_ERROR(request.reserve_large_response());
+      if (!query_slots->try_acquire_for(kQueueTimeout))
+        return make_error(ErrorCode::Unavailable, "{} other queries have been running for {} s", kMaxQueryCount,
+                          kQueueTimeout / 1s);
+      Result<HttpResponse> response = run_query(catalog, request);
+      query_slots->release();
+      return response;
+    };
+    return HttpRoute{"GET", path, std::move(parameters), handler, /*admits_tenants=*/true};
   };
   return {make_route(
               "/v1/releases",

@@ -33,17 +33,21 @@ class KeyStream {
   void add_queries(Statements& statements) const {
     std::vector<SqlValue> parameters{tenant_, position_.first, position_.second, end_time_, fetch_count_};
     const auto add_query = [&](std::string_view source, std::string_view is_match) {
-      statements.push_back({fmt::format("SELECT release_time, sequence, {} FROM {} = $1 AND release_time >= $2 AND release_time < $4"
-                                        " AND (release_time > $2 OR sequence > $3) ORDER BY release_time, sequence LIMIT $5", is_match, source),
-                            parameters});
+      statements.push_back(
+          {fmt::format("SELECT release_time, sequence, {} FROM {} = $1 AND release_time >= $2 AND release_time < $4"
+                       " AND (release_time > $2 OR sequence > $3) ORDER BY release_time, sequence LIMIT $5",
+                       is_match, source),
+           parameters});
     };
     if (terms_.empty()) return add_query("releases WHERE tenant", "TRUE");
     std::string is_match = "TRUE";
     parameters[0] = terms_[0];
     for (const std::int64_t term : std::span(terms_).subspan(1)) {
       parameters.emplace_back(term);
-      is_match += fmt::format(" AND EXISTS (SELECT 1 FROM release_terms WHERE term = ${} AND release_time = entry.release_time"
-                              " AND sequence = entry.sequence)", parameters.size());
+      is_match += fmt::format(
+          " AND EXISTS (SELECT 1 FROM release_terms WHERE term = ${} AND release_time = entry.release_time"
+          " AND sequence = entry.sequence)",
+          parameters.size());
     }
     for (std::size_t index = 0; index < terms_.size(); ++index) {
       if (index > 0) std::swap(parameters[0], parameters[4 + index]);
@@ -59,8 +63,10 @@ class KeyStream {
       for (const SqlRow& row : block.rows) {
         if (row[2] != 0) keys_.emplace(row[0].get_integer(), row[1].get_integer());
       }
-      position_ = std::max(position_, block.rows.size() < fetch_count_ ? ReleaseKey(end_time_, 0)
-                                          : ReleaseKey(block.rows.back()[0].get_integer(), block.rows.back()[1].get_integer()));
+      position_ =
+          std::max(position_, block.rows.size() < fetch_count_
+                                  ? ReleaseKey(end_time_, 0)
+                                  : ReleaseKey(block.rows.back()[0].get_integer(), block.rows.back()[1].get_integer()));
     }
     results = results.subspan(block_count);
     fetch_count_ = std::min(2 * fetch_count_, kMaxFetchCount);

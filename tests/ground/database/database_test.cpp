@@ -274,6 +274,16 @@ TEST_F(FailoverTest, WaitsForSlowPrimary) {
   EXPECT_EQ(read_incarnation(*database), incarnation);
 }
 
+TEST_F(FailoverTest, LeavesFormerPrimaryThatStillAnswers) {
+  standby.promote_standby();
+  const TimePoint deadline = TimePoint::clock::now() + 2min;
+  while (database->read_rows({"SELECT get_incarnation()"}).value_or(std::vector<SqlRow>{{incarnation}})[0][0] ==
+         incarnation) {
+    ASSERT_LT(TimePoint::clock::now(), deadline);
+    std::this_thread::sleep_for(100ms);
+  }
+}
+
 TEST_F(FailoverTest, PrefersTheLaterOfTwoPrimariesAndRefusesStandby) {
   standby.promote_standby();
   const std::string new_incarnation = read_incarnation(*create_database(standby.get_uri()));
