@@ -25,7 +25,7 @@ struct GroundAddress {
 /// passes it on like any other.
 inline constexpr GroundAddress kStationAddress{0, /*is_node_id=*/true};
 /// How long a source uses those weights.
-inline constexpr Duration kGroundWeightLifetime = 30s;
+inline constexpr Duration kGroundWeightLifetime = 2min;
 
 struct GroundQuery {
   GroundAddress destination;

@@ -27,8 +27,30 @@ std::optional<std::string> read_address_text(ConfigurationTable& table, std::str
   });
 }
 
+void read_backhaul(ConfigurationTable& table, const std::optional<std::string>& listen,
+                   NodeConfiguration& configuration) {
+  constexpr std::size_t kMaxTextBytes = 255;
+  BackhaulSettings& settings = configuration.node.backhaul;
+  table.require_keys({"seeds", "rate_mbps"});
+  settings.rate = table.get_rate("rate_mbps").value_or(Rate());
+  settings.seeds = table.get_strings("seeds").value_or(settings.seeds);
+  for (const std::string& seed : settings.seeds) {
+    if (const Result<bool> valid = SocketAddress::is_numeric(seed); !valid)
+      table.reject_key("seeds", valid.error().message);
+  }
+  settings.advertise = read_address_text(table, "advertise").value_or("");
+  if (settings.advertise.starts_with("0.0.0.0:") || settings.advertise.starts_with("[::]:"))
+    table.reject_key("advertise", "expected the address that other nodes send to, not a wildcard");
+  settings.region = table.get_string("region").value_or("");
+  if (settings.region.size() > kMaxTextBytes)
+    table.reject_key("region", fmt::format("expected at most {} bytes", kMaxTextBytes));
+  if (!listen) table.reject_key("seeds", "dialing needs the key listen at the top level");
+  configuration.backhaul_listen = listen.value_or("");
+}
+
 void read_ports(ConfigurationTable& root, NodeConfiguration& configuration) {
   const std::optional<std::string> shared_listen = read_address_text(root, "listen");
+  root.read_table("backhaul", [&](ConfigurationTable& table) { read_backhaul(table, shared_listen, configuration); });
   std::set<std::pair<std::string, std::string>> used_addresses;
   root.read_tables("ports", [&](ConfigurationTable& table) {
     configuration.node.ports.push_back(read_port_rates(table));
@@ -165,7 +187,7 @@ void read_watch(ConfigurationTable& table, NodeConfiguration& configuration) {
 ByteCount get_default_socket_buffer_bytes(const NodeSettings& settings) {
   constexpr Duration kBufferTime = 20ms;
   constexpr ByteCount kMaxDefaultBytes = 64 << 20;
-  ByteCount byte_count = UdpSettings().buffer_bytes;
+  ByteCount byte_count = std::max<ByteCount>(UdpSettings().buffer_bytes, settings.backhaul.rate * kBufferTime);
   for (const PortSettings& port : settings.ports)
     byte_count = std::max<ByteCount>(byte_count, port.receive_rate * kBufferTime);
   return std::min(byte_count, kMaxDefaultBytes);
@@ -244,6 +266,13 @@ Result<> check_configured_resources(const NodeConfiguration& configuration) {
     if (const auto addresses = configuration.port_endpoints[index].resolve_addresses(); !addresses)
       return make_key_error(configuration, fmt::format("ports[{}]", index), addresses.error().message);
   }
+  for (const std::string& seed : configuration.node.backhaul.seeds) {
+    if (const auto addresses = SocketAddress::parse(configuration.backhaul_listen).and_then([&](const auto& listen) {
+          return SocketAddress::parse_for_family(seed, listen.get_family());
+        });
+        !addresses)
+      return make_key_error(configuration, "backhaul.seeds", addresses.error().message);
+  }
   if (configuration.api.metrics_address) {
     if (const auto address = SocketAddress::parse(*configuration.api.metrics_address); !address)
       return make_key_error(configuration, "api.metrics_listen", address.error().message);
@@ -288,6 +317,14 @@ Result<> check_configured_role(const NodeConfiguration& configuration, Role role
                           R"(a ground node needs a delivery store; add [store] with locations = ["DIRECTORY"])");
   }
   if (role != Role::Ground && has_store) return make_key_error(configuration, "store", wrong_role);
+  if (!configuration.backhaul_listen.empty()) {
+    if (role == Role::Satellite) return make_key_error(configuration, "backhaul", wrong_role);
+    if ((role == Role::Ground) == configuration.node.backhaul.advertise.empty()) {
+      return make_key_error(configuration, "backhaul.advertise",
+                            role == Role::Ground ? "a ground node needs the address at which other nodes reach it"
+                                                 : "only a ground node is dialed; remove this key");
+    }
+  }
   if (role != Role::Satellite && !configuration.watches.empty())
     return make_key_error(configuration, "watch", wrong_role);
   const OperationsSettings& operations = configuration.operations;

@@ -43,6 +43,7 @@ struct NodeConfiguration {
   NodeSettings node;
   WallTime time_origin;
   std::vector<PortEndpoints> port_endpoints;
+  std::string backhaul_listen;  ///< Empty without [backhaul].
   UdpSettings udp;
   std::optional<std::size_t> worker_thread_count;
   StoreSettings store;

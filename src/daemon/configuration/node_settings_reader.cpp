@@ -35,7 +35,7 @@ void read_contacts(ConfigurationTable& root, WallTime time_origin, NodeSettings&
 ByteCount get_default_relay_buffer_bytes(const NodeSettings& settings) {
   constexpr Duration kBufferTime = 150ms;
   constexpr ByteCount kMaxDefaultBytes = 512 << 20;
-  ByteCount byte_count = settings.relay_buffer_bytes;
+  ByteCount byte_count = std::max<ByteCount>(settings.relay_buffer_bytes, settings.backhaul.rate * kBufferTime);
   for (const PortSettings& port : settings.ports)
     byte_count = std::max<ByteCount>(byte_count, std::max(port.send_rate, port.receive_rate) * kBufferTime);
   return std::min(byte_count, kMaxDefaultBytes);
@@ -73,7 +73,6 @@ PortSettings read_port_rates(ConfigurationTable& table) {
 }
 
 void read_node_settings(ConfigurationTable& root, WallTime time_origin, NodeSettings& settings) {
-  constexpr std::size_t kMaxPortCount = 4096;
   if (settings.ports.size() > kMaxPortCount)
     root.reject_key("ports", fmt::format("a node has at most {} ports", kMaxPortCount));
   settings.domain = root.get_string("domain").value_or("default");

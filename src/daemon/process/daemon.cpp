@@ -21,6 +21,7 @@
 #include "daemon/runtime/resource_limits.hpp"
 #include "daemon/runtime/signals.hpp"
 #include "daemon/runtime/worker_pool.hpp"
+#include "daemon/udp/backhaul_dialer.hpp"
 #include "daemon/udp/port_connector.hpp"
 #include "fleet/agent/fleet_agent.hpp"
 #include "fleet/telemetry/telemetry_reporter.hpp"
@@ -80,6 +81,10 @@ class Daemon {
     ASSIGN_OR_RETURN(role_, open_role({configuration_, environment_, tasks_, change_supervisor_}));
     node_ = &role_->get_node();
     loop_.emplace(*node_, *network_, tasks_, configuration_.node.poll_interval, environment_.wall_clock);
+    if (udp_network_ != nullptr && !configuration_.backhaul_listen.empty()) {
+      dialer_.emplace(configuration_.backhaul_listen, configuration_.node.backhaul, *node_, *udp_network_, tasks_,
+                      faults_);
+    }
     state_directory_.refresh_binding();
     RETURN_IF_ERROR(start_servers());
     faults_.record_result("state_directory", state_directory_.get_fault());
@@ -87,8 +92,9 @@ class Daemon {
     telemetry_.emplace(node_->get_fleet_agent().get_operations_router());
     component_checker_ = start_periodic_thread(kComponentCheckInterval, [this] { return check_components(); });
     const auto stop_daemon = [this] {
-      is_stopping_ = true;
-      stop_loop();
+      // A second signal does not wait for the drain.
+      if (is_stopping_.exchange(true)) return stop_loop();
+      tasks_.post_task(std::bind_front(&Daemon::stop_if_drained, this));
     };
     signal_listener_.emplace(stop_daemon, [this] { std::ignore = reload_configuration(); });
 
@@ -101,6 +107,7 @@ class Daemon {
     ChangeLogger change_logger;
     loop_->run(std::bind_front(&Daemon::send_due_telemetry, this), [&](TimePoint now) {
       role_->finish_step();
+      stop_if_drained(now);
       change_logger.log_changes([this] { return get_statistics(); }, now);
     });
     const char* restart_event =
@@ -114,11 +121,16 @@ class Daemon {
     tasks_.post_task([this](TimePoint /*now*/) { loop_->stop(); });
   }
 
+  void stop_if_drained(TimePoint now) {
+    if (is_stopping_ && node_->drain_work(now)) stop_loop();
+  }
+
   Result<> open_network() {
     ASSIGN_OR_RETURN(network_, components_.network_driver.open_network(configuration_));
     udp_network_ = dynamic_cast<UdpNetwork*>(network_.get());
-    if (udp_network_ != nullptr)
-      port_connectors_.emplace_back(configuration_.port_endpoints, *udp_network_, tasks_, faults_);
+    if (udp_network_ == nullptr) return {};
+    if (credentials_.get_identity().role == Role::Ground) udp_network_->allow_roaming();
+    port_connectors_.emplace_back(configuration_.port_endpoints, *udp_network_, tasks_, faults_);
     return {};
   }
 
@@ -226,6 +238,7 @@ class Daemon {
   }
 
   Result<> append_ports(const NodeConfiguration& changed, TimePoint now) {
+    if (dialer_ && dialer_->has_ports()) return {};  // They have the next indices.
     const auto first_port = static_cast<PortIndex>(configuration_.node.ports.size());
     for (const PortSettings& port : std::span(changed.node.ports).subspan(first_port)) {
       udp_network_->add_port();
@@ -294,6 +307,7 @@ class Daemon {
   std::list<PortConnector> port_connectors_;
   std::unique_ptr<RoleService> role_;
   Node* node_ = nullptr;
+  std::optional<BackhaulDialer> dialer_;
   std::optional<EventLoop> loop_;
   std::optional<TelemetryReporter> telemetry_;
   TimePoint telemetry_time_ = start_time_;

@@ -6,6 +6,7 @@ namespace crossflow {
 namespace {
 
 constexpr Duration kConnectInterval = 1s;
+constexpr Duration kLookupInterval = 4s;
 
 }  // namespace
 
@@ -15,14 +16,13 @@ PortConnector::PortConnector(std::span<const PortEndpoints> ports, UdpNetwork& n
   for (PortIndex port = first_port; port < ports.size(); ++port) {
     const auto connect_port = std::bind_front(&UdpNetwork::connect_port, &network, port);
     if (!ports[port].is_numeric() || !record_attempt(port, ports[port].resolve_addresses().and_then(connect_port)))
-      unconnected_ports_.emplace(port, ports[port]);
+      retried_ports_.emplace(port, Port{ports[port]});
   }
-  if (unconnected_ports_.empty()) return;
+  if (retried_ports_.empty()) return;
   thread_ = start_periodic_thread(kConnectInterval, [this] {
-    std::erase_if(unconnected_ports_, [this](const auto& entry) {
-      return tasks_.is_closed() || record_attempt(entry.first, connect_from_other_thread(entry.first, entry.second));
-    });
-    return !unconnected_ports_.empty();
+    for (auto entry = retried_ports_.begin(); entry != retried_ports_.end();)
+      entry = tasks_.is_closed() || retry_port(entry->first, entry->second) ? retried_ports_.erase(entry) : ++entry;
+    return !retried_ports_.empty();
   });
 }
 
@@ -31,9 +31,17 @@ bool PortConnector::record_attempt(PortIndex port, const Result<>& result) {
   return result.has_value();
 }
 
-Result<> PortConnector::connect_from_other_thread(PortIndex port, const PortEndpoints& endpoints) {
-  ASSIGN_OR_RETURN(const PortAddresses addresses, endpoints.resolve_addresses());
-  return tasks_.await_result<void>([&](TimePoint /*now*/) { return network_.connect_port(port, addresses); });
+bool PortConnector::retry_port(PortIndex index, Port& port) {
+  if (TimePoint::clock::now() < port.attempt_time) return false;
+  Result<> result;
+  if (tasks_.await_result<bool>([&](TimePoint /*now*/) { return network_.has_session(index); }) == false) {
+    result = port.endpoints.resolve_addresses().and_then([&](const PortAddresses& addresses) {
+      return tasks_.await_result<void>([&](TimePoint /*now*/) { return network_.connect_port(index, addresses); });
+    });
+  }
+  if (!record_attempt(index, result)) return false;
+  port.attempt_time = TimePoint::clock::now() + kLookupInterval;
+  return port.endpoints.is_numeric();
 }
 
 }  // namespace crossflow

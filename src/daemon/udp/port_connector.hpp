@@ -1,4 +1,5 @@
-// Connects each port as soon as its addresses resolve and can be bound. The other ports work meanwhile.
+// Connects each port as soon as its addresses resolve and can be bound, and looks its host names up again while it has
+// no session. The other ports work meanwhile.
 #pragma once
 
 #include <map>
@@ -19,14 +20,20 @@ class PortConnector {
                 PortIndex first_port = 0);
 
  private:
+  struct Port {
+    PortEndpoints endpoints;
+    TimePoint attempt_time = TimePoint::min();  ///< Of the next one.
+  };
+
   /// Returns true if the port is connected.
   bool record_attempt(PortIndex port, const Result<>& result);
-  Result<> connect_from_other_thread(PortIndex port, const PortEndpoints& endpoints);
+  /// Runs on thread_. Returns true if the port needs no further attempt.
+  bool retry_port(PortIndex index, Port& port);
 
   UdpNetwork& network_;
   TaskQueue& tasks_;
   FaultTable& faults_;
-  std::map<PortIndex, PortEndpoints> unconnected_ports_;
+  std::map<PortIndex, Port> retried_ports_;
   std::jthread thread_;
 };
 

@@ -4,6 +4,7 @@
 
 #include "base/core/arithmetic.hpp"
 #include "daemon/runtime/log.hpp"
+#include "daemon/udp/address_validator.hpp"
 
 namespace crossflow {
 namespace {
@@ -105,11 +106,18 @@ void ReceivePipeline::decrypt_batch(const ReceivedBatch& batch, SymbolSlot& symb
   if (batch.total_bytes == 0) return;
   const auto port = listener_->accepts_any_sender ? listener_->ports.begin() : listener_->ports.find(batch.sender);
   if (port == listener_->ports.end()) {
+    if (const ByteView datagram = batch.get_datagram(0);
+        listener_->validates_senders &&
+        (AddressValidator::is_discovery(datagram) || AddressValidator::is_response(datagram))) {
+      job.runs.push_back({.sender = batch.sender, .local_address = batch.local_address, .byte_count = datagram.size()});
+      job.bytes.insert(job.bytes.end(), datagram.begin(), datagram.end());
+      return;
+    }
     job.ignored_count += (batch.total_bytes + batch.datagram_bytes - 1) / batch.datagram_bytes;
     log_event(LogLevel::Warning, "unknown_sender", {{"address", to_string(batch.sender)}});
     return;
   }
-  const ReceivedRun empty_run{port->second, batch.sender == port->first, batch.local_address,
+  const ReceivedRun empty_run{port->second, batch.sender, batch.sender == port->first, batch.local_address,
                               get_arrival_time(batch, wall_clock_, empty_time)};
   const auto& [key, format] = keys_[port->second];
   std::unique_ptr<PacketCipher> cipher;

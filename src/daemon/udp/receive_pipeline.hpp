@@ -15,6 +15,9 @@ struct Listener {
   UdpSocket socket;
   std::map<SocketAddress, PortIndex> ports;  ///< By the peer's address.
   bool accepts_any_sender = false;
+  bool is_shared = false;  ///< More ports may be added.
+  /// Datagrams of unknown senders that may be part of an address validation are delivered without a port.
+  bool validates_senders = false;
   std::size_t ciphertext_symbol_bytes = 0;                   ///< 0 unless the last decrypted packet had ciphertext.
   std::size_t slot_count = std::tuple_size_v<ReceiveSlots>;  ///< For the next receive call.
   std::size_t drained_bytes = 0;                             ///< By the current or last drain.
@@ -23,7 +26,8 @@ struct Listener {
 
 /// Consecutive decrypted data packets of one batch, or else one datagram as it arrived.
 struct ReceivedRun {
-  PortIndex port = 0;
+  std::optional<PortIndex> port;
+  SocketAddress sender;
   bool is_from_peer = false;
   LocalAddress local_address{};
   TimePoint arrival;

@@ -1,8 +1,11 @@
 #include "daemon/udp/udp_network.hpp"
 
 #include <map>
+#include <set>
+#include <utility>
 
 #include "daemon/runtime/resource_limits.hpp"
+#include "daemon/udp/address_validator.hpp"
 #include "daemon/udp/receive_pipeline.hpp"
 #include "daemon/udp/send_pipeline.hpp"
 
@@ -31,20 +34,45 @@ class SocketNetwork final : public UdpNetwork, private DatagramSink, private Pac
   ~SocketNetwork() override { pool_.stop(); }
 
   Result<> connect_port(PortIndex port, const PortAddresses& addresses) override {
-    auto entry = listeners_.find(addresses.listen);
-    if (entry == listeners_.end()) {
-      ASSIGN_OR_RETURN(UdpSocket socket, UdpSocket::open(addresses.listen, settings_, counters_));
-      socket.enable_timestamps();
-      entry = listeners_.emplace(addresses.listen, Listener{std::move(socket)}).first;
-    }
-    Listener& listener = entry->second;
-    if (const auto [other, is_new] = listener.ports.emplace(addresses.peer, port); !is_new) {
-      return make_error(ErrorCode::Conflict, "port {} has the same listen address and the same peer {}", other->second,
+    ASSIGN_OR_RETURN(Listener * listener, open_listener(addresses.listen));
+    const auto [entry, is_new] = listener->ports.emplace(addresses.peer, port);
+    if (entry->second != port) {
+      return make_error(ErrorCode::Conflict, "port {} has the same listen address and the same peer {}", entry->second,
                         to_string(addresses.peer));
     }
-    listener.accepts_any_sender = listener.ports.size() == 1 && !ports_[port].shares_socket;
-    ports_[port].route = {&listener.socket, addresses.peer};
+    if (!is_new) return {};
+    disconnect_port(port);
+    listener->accepts_any_sender = listener->ports.size() == 1 && !ports_[port].shares_socket && !listener->is_shared;
+    ports_[port] = {{&listener->socket, addresses.peer}, addresses, ports_[port].shares_socket};
     return {};
+  }
+
+  void disconnect_port(PortIndex port) override {
+    if (const std::optional<PortAddresses> addresses = std::exchange(ports_[port].addresses, std::nullopt))
+      listeners_.at(addresses->listen).ports.erase(addresses->peer);
+    ports_[port].route = {};
+    ports_[port].is_unused = true;
+  }
+
+  Result<> open_shared_socket(const SocketAddress& listen, SenderHandler handler) override {
+    ASSIGN_OR_RETURN(Listener * listener, open_listener(listen));
+    listener->accepts_any_sender = false;
+    listener->is_shared = true;
+    listener->validates_senders = handler != nullptr;
+    sender_handler_ = std::move(handler);
+    return {};
+  }
+
+  void allow_roaming() override { allows_roaming_ = true; }
+
+  std::size_t get_port_count() const override { return ports_.size(); }
+
+  bool has_port(const PortAddresses& addresses) const override {
+    return listeners_.contains(addresses.listen) && listeners_.at(addresses.listen).ports.contains(addresses.peer);
+  }
+
+  bool has_session(PortIndex port) const override {
+    return decryption_target_ != nullptr && decryption_target_->get_receive_key(port).key != nullptr;
   }
 
   void add_port() override {
@@ -65,14 +93,19 @@ class SocketNetwork final : public UdpNetwork, private DatagramSink, private Pac
   void receive_datagrams(const WallClock& wall_clock, const DatagramHandler& handler) override {
     pool_.set_owner_busy(true, TimePoint::clock::now());
     update_receive_keys();
-    const ReceivePipeline::RunHandler handle_run = [&](const ReceivedRun& run, std::span<DataPacket> packets,
-                                                       ByteView datagram) {
-      deliver_run(run, packets, datagram, handler);
-    };
-    for (auto& [address, listener] : listeners_) {
-      counters_.ignored_datagrams +=
-          receiver_.drain_socket(listener, kMaxReceiveCalls * std::tuple_size_v<ReceiveSlots>, wall_clock, handle_run);
+    for (auto& entry : listeners_) {
+      Listener& listener = entry.second;
+      if (listener.ports.empty()) listener.accepts_any_sender = false;
+      const auto handle_run = [&](const ReceivedRun& run, std::span<DataPacket> packets, ByteView datagram) {
+        if (!validate_address(listener.socket, run, datagram)) deliver_run(run, packets, datagram, handler);
+      };
+      counters_.ignored_datagrams += receiver_.drain_socket(
+          listener, kMaxReceiveCalls * std::tuple_size_v<ReceiveSlots>, wall_clock, std::ref(handle_run));
+      listener.socket.flush_datagrams();
     }
+    // The handler adds ports, which must not happen during a drain.
+    for (const SocketAddress& sender : std::exchange(validated_senders_, {}))
+      sender_handler_(sender, TimePoint::clock::now());
     pool_.set_owner_busy(false, TimePoint::clock::now());
   }
 
@@ -91,15 +124,50 @@ class SocketNetwork final : public UdpNetwork, private DatagramSink, private Pac
  private:
   struct Port {
     SendRoute route;  ///< Without a socket until the port is connected.
+    std::optional<PortAddresses> addresses;
     bool shares_socket = false;
     bool receives_data = false;
+    bool is_unused = false;
   };
 
+  Result<Listener*> open_listener(const SocketAddress& address) {
+    if (!listeners_.contains(address)) {
+      ASSIGN_OR_RETURN(UdpSocket socket, UdpSocket::open(address, settings_, counters_));
+      socket.enable_timestamps();
+      listeners_.emplace(address, Listener{std::move(socket)});
+    }
+    return &listeners_.at(address);
+  }
+
+  /// Returns true if the datagram is not for a link.
+  bool validate_address(UdpSocket& socket, const ReceivedRun& run, ByteView datagram) {
+    if (datagram.size() != AddressValidator::kPacketBytes) return false;
+    const auto send_packet = [&](const AddressValidator::Packet& packet) {
+      std::ranges::copy(packet, socket.append_datagram(run.sender, packet.size(), run.local_address).begin());
+    };
+    const TimePoint now = TimePoint::clock::now();
+    if (AddressValidator::is_challenge(datagram)) {
+      if (run.is_from_peer) send_packet(AddressValidator::make_response(datagram));
+      return true;
+    }
+    SendRoute* route = run.port ? &ports_[*run.port].route : nullptr;
+    if (route == nullptr || (allows_roaming_ && route->peer != run.sender && !has_session(*run.port))) {
+      if (run.is_from_peer || validator_.verify_response(datagram, run.sender, now)) {
+        if (route != nullptr) *route = {&socket, run.sender, run.local_address};
+        if (route == nullptr) validated_senders_.insert(run.sender);
+      } else if (AddressValidator::is_discovery(datagram)) {
+        send_packet(validator_.make_challenge(run.sender, now));
+      }
+    }
+    return route == nullptr || AddressValidator::is_response(datagram);
+  }
+
   MutableByteView append_datagram(PortIndex port, std::size_t size) override {
-    ++counters_.sent_datagrams;
-    counters_.sent_bytes += size;
+    const std::size_t count = ports_[port].is_unused ? 0 : 1;
+    counters_.sent_datagrams += count;
+    counters_.sent_bytes += count * size;
     if (ports_[port].route.socket == nullptr) {
-      ++counters_.failed_datagrams;
+      counters_.failed_datagrams += count;
       discarded_datagram_.resize(size);
       return discarded_datagram_;
     }
@@ -129,17 +197,17 @@ class SocketNetwork final : public UdpNetwork, private DatagramSink, private Pac
 
   void deliver_run(const ReceivedRun& run, std::span<DataPacket> packets, ByteView datagram,
                    const DatagramHandler& handler) {
-    Port& port = ports_[run.port];
+    Port& port = ports_[*run.port];
     if (run.is_from_peer || port.route.source == LocalAddress{}) port.route.source = run.local_address;
     counters_.received_datagrams += std::max<std::size_t>(packets.size(), 1);
     counters_.received_bytes += run.byte_count;
     const TimePoint now = TimePoint::clock::now();
     if (packets.empty()) {
       port.receives_data |= is_data_packet(datagram);
-      handler(run.port, datagram, run.arrival, now);
+      handler(*run.port, datagram, run.arrival, now);
     } else {
       decryption_target_->handle_decrypted_packets(
-          run.port, {*receive_keys_[run.port].key, packets, run.byte_count, run.arrival}, now);
+          *run.port, {*receive_keys_[*run.port].key, packets, run.byte_count, run.arrival}, now);
     }
   }
 
@@ -150,6 +218,10 @@ class SocketNetwork final : public UdpNetwork, private DatagramSink, private Pac
   std::vector<Port> ports_;
   DecryptionTarget* decryption_target_ = nullptr;
   std::vector<ReceiveKey> receive_keys_;
+  AddressValidator validator_;
+  SenderHandler sender_handler_;
+  std::set<SocketAddress> validated_senders_;
+  bool allows_roaming_ = false;
   CooperativePool pool_;
   SendPipeline sender_;
   ReceivePipeline receiver_;

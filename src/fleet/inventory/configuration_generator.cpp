@@ -33,7 +33,8 @@ class FleetChecker {
       if (value != first_value)
         return make_error(ErrorCode::InvalidArgument, "{}: it must equal that of {}", key, first_name);
     }
-    if (settings.ports.empty()) return make_error(ErrorCode::InvalidArgument, "it has neither a link nor a port");
+    if (settings.ports.empty() && configuration.backhaul_listen.empty())
+      return make_error(ErrorCode::InvalidArgument, "it has neither a link nor a port");
     RETURN_IF_ERROR(check_configured_role(configuration, node.role));
     return node.address.empty() ? Result<>() : add_host_resources(node, configuration);
   }
@@ -99,7 +100,8 @@ Result<std::string> describe_change(const fs::path& path, const InventoryNode& n
   const Result<NodeConfiguration> previous = load_node_configuration(path);
   if (!previous) return "restart the node";
   std::vector<std::string> keys = list_restart_keys(*previous, changed);
-  if (node.role != Role::Satellite && has_only_appended_ports(*previous, changed)) std::erase(keys, "ports");
+  if (node.role != Role::Satellite && changed.backhaul_listen.empty() && has_only_appended_ports(*previous, changed))
+    std::erase(keys, "ports");
   return keys.empty() ? "reload the node" : fmt::format("restart the node, because of {}", fmt::join(keys, ", "));
 }
 

@@ -33,6 +33,7 @@ struct Topology {
   std::vector<std::vector<LinkedPort>> ports;  ///< By node.
   std::map<std::string, std::size_t> indexes;
   std::set<std::string> addresses;
+  std::optional<toml::table> backhaul;  ///< Replaces the ports of the backhaul.
 
   void add_link(std::size_t first, std::size_t second, Rate rate, Rate reverse_rate) {
     ports[first].push_back({second, rate, reverse_rate});
@@ -91,6 +92,17 @@ void add_backhaul(ConfigurationTable& root, Topology& topology) {
     return root.reject_key("nodes", fmt::format("expected at most {} stations and {} ground nodes", kMaxStationCount,
                                                 kMaxGroundNodeCount));
   }
+  if (const std::optional<std::vector<std::string>> names = root.get_strings("backhaul_seeds")) {
+    toml::array seeds;
+    for (const std::string& name : *names) {
+      const auto entry = topology.indexes.find(name);
+      if (entry == topology.indexes.end() || topology.nodes[entry->second].role != Role::Ground)
+        return root.reject_key("backhaul_seeds", fmt::format("no ground node is named {}", name));
+      seeds.push_back(topology.nodes[entry->second].address);
+    }
+    topology.backhaul = toml::table{{"seeds", seeds}, {"rate_mbps", rate.to_megabits_per_second()}};
+    return;
+  }
   for (const std::size_t station : indexes[Role::Station]) {
     for (const std::size_t ground : indexes[Role::Ground]) topology.add_link(station, ground, rate, rate);
   }
@@ -122,6 +134,11 @@ Result<std::string> format_configuration(const toml::table& inventory, const Top
   const InventoryNode& node = topology.nodes[index];
   ASSIGN_OR_RETURN(toml::table configuration, parse_toml_text("defaults", kBuiltInDefaults));
   if (!node.address.empty()) configuration.insert("listen", node.address);
+  if (topology.backhaul && node.role != Role::Satellite) {
+    toml::table backhaul = *topology.backhaul;
+    if (node.role == Role::Ground) backhaul.insert("advertise", node.address);
+    configuration.insert("backhaul", backhaul);
+  }
   for (const auto& layer : {inventory["defaults"]["all"], inventory["defaults"][to_string(node.role)],
                             inventory["nodes"][index]["settings"]}) {
     if (const toml::table* table = layer.as_table()) merge_toml_table(configuration, *table);

@@ -7,11 +7,11 @@
 #include <thread>
 
 #include "base/core/timestamp.hpp"
+#include "base/crypto/hmac.hpp"
 #include "base/crypto/sha256.hpp"
 #include "base/text/text_file.hpp"
 #include "ground/s3/aws_profile.hpp"
 #include "ground/s3/s3_client.hpp"
-#include "ground/s3/s3_signature.hpp"
 
 namespace crossflow {
 namespace {

@@ -1,11 +1,11 @@
 #include "ground/s3/s3_signature.hpp"
 
 #include <fmt/chrono.h>
-#include <openssl/hmac.h>
 
 #include <cctype>
 
 #include "base/core/field_parser.hpp"
+#include "base/crypto/hmac.hpp"
 #include "base/crypto/sha256.hpp"
 
 namespace crossflow {
@@ -24,13 +24,6 @@ Digest get_signing_key(const std::string& secret_access_key, const std::string& 
 }
 
 }  // namespace
-
-Digest compute_hmac(ByteView key, std::string_view text) {
-  Digest digest;
-  CROSSFLOW_CHECK(HMAC(EVP_sha256(), key.data(), static_cast<int>(key.size()), as_byte_view(text).data(), text.size(),
-                       digest.data(), nullptr) != nullptr);
-  return digest;
-}
 
 void sign_s3_request(CurlRequest& request, const Digest& body_hash, const AwsCredentials& credentials,
                      const std::string& region, WallTime now) {

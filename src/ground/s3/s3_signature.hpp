@@ -6,9 +6,6 @@
 
 namespace crossflow {
 
-/// HMAC-SHA256.
-Digest compute_hmac(ByteView key, std::string_view text);
-
 /// Adds the headers that authenticate `request`, and signs all others. Each header must have the form "Name: value".
 /// The URL must be canonical: encoded, with a path, sorted parameters, and '=' after every name.
 void sign_s3_request(CurlRequest& request, const Digest& body_hash, const AwsCredentials& credentials,

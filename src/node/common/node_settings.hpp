@@ -16,6 +16,7 @@
 namespace crossflow {
 
 inline constexpr std::size_t kMaxPathCount = 4;
+inline constexpr std::size_t kMaxPortCount = 4096;
 
 struct PortSettings {
   /// The terminal's configured rates, in UDP payload bytes. They apply where no planned contact does.
@@ -23,11 +24,20 @@ struct PortSettings {
   Rate receive_rate;
 };
 
+/// How a station or a ground node finds the ground nodes that none of its configured ports leads to.
+struct BackhaulSettings {
+  Rate rate;                       ///< Of each link. 0 if the node dials nothing.
+  std::vector<std::string> seeds;  ///< Addresses of ground nodes.
+  std::string advertise;           ///< The address at which a ground node is dialed.
+  std::string region;
+};
+
 struct NodeSettings {
   std::string domain;  ///< Satellites only.
   /// Indexed by PortIndex. A satellite has one port per terminal. A station has one per antenna and one per ground
   /// node, and a ground node one per station. A node learns each peer's role from the peer's certificate.
   std::vector<PortSettings> ports;
+  BackhaulSettings backhaul;
   /// The contact plan and the policy apply until a signed fleet document replaces them.
   std::vector<PlannedContact> contacts;
   std::shared_ptr<const FleetPolicy> policy = std::make_shared<FleetPolicy>();

@@ -53,15 +53,25 @@ GroundNode::GroundNode(const NodeSettings& settings, const NodeEnvironment& envi
                 supervisor_.get_store(), environment.file_system, environment.credentials, environment.executor,
                 observer, derive_seed(environment, SeedLabel::Receiver), now),
       announced_states_(settings.ports.size(), StoreState::Working),
-      wall_clock_(environment.wall_clock) {
+      wall_clock_(environment.wall_clock),
+      peers_(settings.backhaul, get_ports()),
+      membership_(/*is_dialed=*/!settings.backhaul.advertise.empty(), now) {
   supervisor_.set_monitor(receiver_.get_store_monitor());
   if (settings.policy) receiver_.set_policy(settings.policy);
 }
 
 OptionalTime GroundNode::get_wake_time() const {
-  return get_earliest(
-      get_earliest(Node::get_wake_time(), get_earliest(supervisor_.get_wake_time(), relay_.get_wake_time())),
-      get_earliest(receiver_.get_wake_time(), peers_.get_wake_time()));
+  const bool is_changing = !membership_.owns_addresses() || membership_.is_leaving();
+  OptionalTime wake_time = is_changing ? next_report_time_ : OptionalTime();
+  for (const OptionalTime time : {Node::get_wake_time(), supervisor_.get_wake_time(), relay_.get_wake_time(),
+                                  receiver_.get_wake_time(), peers_.get_wake_time()})
+    wake_time = get_earliest(wake_time, time);
+  return wake_time;
+}
+
+bool GroundNode::drain_work(TimePoint now) {
+  membership_.start_leaving(now);
+  return membership_.has_left() || !peers_.has_successor();
 }
 
 void GroundNode::add_port(const PortSettings& port, TimePoint now) {
@@ -119,14 +129,19 @@ void GroundNode::admit_early_inputs(TimePoint now) {
 }
 
 void GroundNode::announce_store_state(TimePoint now) {
-  const StoreState state = receiver_.get_store_monitor().get_node_state(now);
+  const StoreState store_state = receiver_.get_store_monitor().get_node_state(now);
+  // A node that owns no address ranks like one without a store.
+  const StoreState state = membership_.owns_addresses() ? store_state : StoreState::Closed;
   for (PortIndex port = 0; port < announced_states_.size(); ++port) {
     if (announced_states_[port] != state && !has_ground_peer(port) &&
         get_ports().get_link(port).send_message(MessageChannel::Control, {static_cast<std::uint8_t>(state)}, now)) {
       announced_states_[port] = state;
     }
   }
+  report_state(state, now);
+}
 
+void GroundNode::report_state(StoreState store_state, TimePoint now) {
   constexpr Duration kReportInterval = 50ms;
   // Outlasts the opening of the stores at a start.
   constexpr Duration kMinStoreLossDuration = 3s;
@@ -134,13 +149,22 @@ void GroundNode::announce_store_state(TimePoint now) {
   next_report_time_ = now + kReportInterval;
   const bool has_store = receiver_.get_store_monitor().has_usable_store();
   store_loss_time_ = has_store ? std::nullopt : get_earliest(store_loss_time_, now);
-  GroundState report{state, now < store_loss_time_.value_or(now) + kMinStoreLossDuration};
+  GroundState report{.store_state = store_state,
+                     .has_usable_store = now < store_loss_time_.value_or(now) + kMinStoreLossDuration,
+                     .is_established = membership_.is_established(now),
+                     .is_leaving = membership_.is_leaving()};
   // The peers must take over from a node whose stations would withdraw.
   if (!report.has_usable_store) report.store_state = StoreState::Closed;
   for (PortIndex port = 0; port < get_ports().size(); ++port) {
     for (const TerminalId terminal : relay_.get_detected_terminals(port)) report.detected_terminals.insert(terminal);
   }
   peers_.report_state(std::move(report), now);
+  const ReceiverCounters& counters = receiver_.get_counters();
+  const bool has_new_data =
+      std::exchange(reported_symbol_count_, counters.received_symbols) < counters.received_symbols;
+  membership_.update_phase({peers_.has_peers(), peers_.has_established_peer(), peers_.has_successor(),
+                            has_new_data || counters.store_backlog_bytes > 0},
+                           now);
 }
 
 // Needs no timer, because the stations' keepalives poll the node.

@@ -7,6 +7,7 @@
 #include "node/common/node.hpp"
 #include "node/ground/ground_peers.hpp"
 #include "node/ground/ground_relay.hpp"
+#include "node/ground/membership.hpp"
 #include "node/ground/store_supervisor.hpp"
 #include "transfer/ground/receiver.hpp"
 
@@ -22,6 +23,10 @@ class GroundNode final : public Node {
   [[nodiscard]] OptionalTime get_wake_time() const override;
   void add_port(const PortSettings& port, TimePoint now) override;
   void set_wall_clock(WallClock wall_clock, TimePoint now) override;
+  std::map<std::string, bool> list_ground_addresses(TimePoint now) override {
+    return peers_.get_directory().list_addresses(now);
+  }
+  bool drain_work(TimePoint now) override;
   [[nodiscard]] NodeStatistics get_statistics() const override;
   [[nodiscard]] StoreSupervisor& get_store_supervisor() { return supervisor_; }
 
@@ -51,6 +56,7 @@ class GroundNode final : public Node {
   void on_session_change(PortIndex port, const NodeIdentity* peer, TimePoint now) override;
   void admit_early_inputs(TimePoint now);
   void announce_store_state(TimePoint now);
+  void report_state(StoreState store_state, TimePoint now);
   void announce_write_load(TimePoint now);
   [[nodiscard]] bool has_ground_peer(PortIndex port) const;
   /// Returns the owner if only a station leads to it.
@@ -68,7 +74,9 @@ class GroundNode final : public Node {
   TimePoint next_write_load_time_;
   std::uint64_t received_symbol_hops_ = 0;
   GroundRelay relay_{get_id(), get_ports()};
-  GroundPeers peers_{get_id(), get_ports()};
+  GroundPeers peers_;
+  Membership membership_;
+  std::uint64_t reported_symbol_count_ = 0;  ///< Of the received ones, at the last report.
   TimePoint next_report_time_;
   OptionalTime store_loss_time_;  ///< Since when no store has been usable.
 };

@@ -23,22 +23,29 @@ Duration get_queue_time(const RelayQueue& queue, TimePoint now) {
 
 }  // namespace
 
-GroundPeers::GroundPeers(NodeId id, PortSet& ports) : ports_(ports) { selector_.add_ground_node(kOwnPort, id); }
+GroundPeers::GroundPeers(const BackhaulSettings& settings, PortSet& ports)
+    : ports_(ports), directory_(settings, ports) {
+  selector_.add_ground_node(kOwnPort, ports.get_identity().id);
+}
 
 void GroundPeers::handle_report(PortIndex port, const backhaul::GroundReport& report) {
   const NodeId id = ports_.get_status(port).peer->id;
   // A node with the same ID is a clone, which the node registry reports.
   if (id == ports_.get_identity().id) return;
+  directory_.handle_report(port, report);
   const auto [position, is_new] = peers_.try_emplace(port, Peer{id});
   if (is_new) selector_.add_ground_node(port, id);
   position->second.state = {static_cast<StoreState>(std::min<std::uint32_t>(report.store_state(), UINT8_MAX)),
                             !report.has_no_store(),
-                            {report.detected_terminals().begin(), report.detected_terminals().end()}};
+                            {report.detected_terminals().begin(), report.detected_terminals().end()},
+                            report.is_established(),
+                            report.is_leaving()};
   selector_.set_fault_level(port, static_cast<int>(position->second.state.store_state));
 }
 
 void GroundPeers::remove_port(PortIndex port) {
   sent_reports_.erase(port);
+  directory_.remove_port(port);
   selector_.remove_port(port);
   auto entry = peers_.extract(port);
   while (entry && !entry.mapped().queue.empty()) orphaned_batches_.push_back(entry.mapped().queue.pop());
@@ -51,6 +58,16 @@ std::optional<PortIndex> GroundPeers::find_owner(GroundAddress address) const {
 
 bool GroundPeers::has_peer(NodeId node) const {
   return std::ranges::any_of(peers_, [&](const auto& entry) { return entry.second.id == node; });
+}
+
+bool GroundPeers::has_established_peer() const {
+  return std::ranges::any_of(peers_, [](const auto& entry) { return entry.second.state.is_established; });
+}
+
+bool GroundPeers::has_successor() const {
+  return std::ranges::any_of(peers_, [](const auto& entry) {
+    return entry.second.state.store_state == StoreState::Working && !entry.second.state.is_leaving;
+  });
 }
 
 std::optional<PortIndex> GroundPeers::find_terminal(TerminalId terminal) const {
@@ -80,11 +97,14 @@ void GroundPeers::report_state(GroundState state, TimePoint now) {
   selector_.set_fault_level(kOwnPort, static_cast<int>(state.store_state));
   backhaul::Message peer_message;
   backhaul::GroundReport& peer_report = *peer_message.mutable_ground_report();
+  directory_.write_records(peer_report);
+  peer_report.set_is_leaving(state.is_leaving);
+  backhaul::Message station_message = peer_message;
+  peer_report.set_is_established(state.is_established);
   peer_report.set_store_state(static_cast<std::uint32_t>(state.store_state));
   peer_report.set_has_no_store(!state.has_usable_store);
   peer_report.mutable_detected_terminals()->Add(state.detected_terminals.begin(), state.detected_terminals.end());
 
-  backhaul::Message station_message;
   backhaul::GroundReport& station_report = *station_message.mutable_ground_report();
   for (const auto& [port, peer] : peers_) {
     state.has_usable_store |= peer.state.has_usable_store;

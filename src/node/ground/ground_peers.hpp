@@ -10,28 +10,25 @@
 #include "mesh/forwarding/ground_selector.hpp"
 #include "mesh/forwarding/relay_queue.hpp"
 #include "node/common/return_tunnel.hpp"
+#include "node/ground/ground_directory.hpp"
 #include "transfer/ground/store_health.hpp"
 
 namespace crossflow {
-
-namespace backhaul {
-class GroundReport;
-}
-
-class PortSet;
 
 /// What a ground node tells its neighbors about itself.
 struct GroundState {
   StoreState store_state = StoreState::Working;
   bool has_usable_store = true;
   std::set<TerminalId> detected_terminals;  ///< By its stations.
+  bool is_established = false;
+  bool is_leaving = false;
 };
 
 /// The owner of an address is the rendezvous winner among this node and its peers with the best StoreState. Only what
 /// has come from a station is passed on, so nothing circulates. While the nodes' views differ, the source repairs.
 class GroundPeers {
  public:
-  GroundPeers(NodeId id, PortSet& ports);
+  GroundPeers(const BackhaulSettings& settings, PortSet& ports);
 
   /// A ground node becomes a peer with its first report.
   void handle_report(PortIndex port, const backhaul::GroundReport& report);
@@ -41,6 +38,11 @@ class GroundPeers {
   /// Returns the owner's port, or nullopt if this node is the owner.
   [[nodiscard]] std::optional<PortIndex> find_owner(GroundAddress address) const;
   [[nodiscard]] bool has_peer(NodeId node) const;
+  [[nodiscard]] bool has_peers() const { return !peers_.empty(); }
+  [[nodiscard]] bool has_established_peer() const;
+  /// True if a peer whose stores work is not leaving.
+  [[nodiscard]] bool has_successor() const;
+  GroundDirectory& get_directory() { return directory_; }
   [[nodiscard]] std::optional<PortIndex> find_terminal(TerminalId terminal) const;
 
   /// The batch keeps its credit until it leaves. `port` is a result of find_owner(). Calls no link.
@@ -61,6 +63,7 @@ class GroundPeers {
   };
 
   PortSet& ports_;
+  GroundDirectory directory_;
   GroundSelector selector_;
   std::map<PortIndex, Peer> peers_;
   std::vector<RelayedBatch> orphaned_batches_;  ///< Of ended sessions.

@@ -20,7 +20,8 @@ StationNode::StationNode(const NodeSettings& settings, const NodeEnvironment& en
       forwarder_(settings.ports.size(), settings.symbol_format.get_symbol_bytes(), settings.poll_interval, get_ports(),
                  selector_),
       reporter_(get_id(), get_ports(), selector_),
-      relay_buffer_bytes_(settings.relay_buffer_bytes) {}
+      relay_buffer_bytes_(settings.relay_buffer_bytes),
+      directory_(settings.backhaul, get_ports()) {}
 
 OptionalTime StationNode::get_wake_time() const {
   return get_earliest(MeshNode::get_wake_time(), forwarder_.get_wake_time());
@@ -72,7 +73,7 @@ void StationNode::update_weights(TimePoint now) {
     const bool has_progress = std::exchange(backhaul.released_symbols, released_symbols) < released_symbols;
     for (const auto& [peer, takes_detours] : backhaul.peers) indirect_nodes.insert(peer);
     // A distant node is not slow, although a lost packet needs a second round trip.
-    if (selector_.is_selectable(port))
+    if (selector_.is_selectable(port) && !backhaul.is_leaving)
       samples.push_back({*status.peer, std::max(0ns, backhaul.delay - 2 * status.round_trip), has_progress});
   }
   weights_.update_weights(samples, indirect_nodes, now);
@@ -159,6 +160,8 @@ bool StationNode::handle_backhaul_message(PortIndex port, ByteView message, Time
   } else if (parsed->has_ground_report()) {
     const backhaul::GroundReport& report = parsed->ground_report();
     Backhaul& backhaul = backhauls_.at(port);
+    directory_.handle_report(port, report);
+    backhaul.is_leaving = report.is_leaving();
     backhaul.peers.clear();
     for (const NodeId peer : report.congested_peers()) backhaul.peers.emplace(peer, false);
     for (const NodeId peer : report.peers()) backhaul.peers.emplace(peer, true);
@@ -188,6 +191,7 @@ void StationNode::on_session_change(PortIndex port, const NodeIdentity* peer, Ti
   reporter_.handle_session_change(port);
   selector_.remove_port(port);
   backhauls_.erase(port);
+  directory_.remove_port(port);
   if (peer != nullptr && peer->role == Role::Ground) {
     selector_.add_ground_node(port, peer->id);
     backhauls_[port].released_symbols = forwarder_.get_sent_symbols(port);

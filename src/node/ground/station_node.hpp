@@ -5,6 +5,7 @@
 #include "node/common/mesh_node.hpp"
 #include "node/ground/backhaul_meter.hpp"
 #include "node/ground/delay_meter.hpp"
+#include "node/ground/ground_directory.hpp"
 #include "node/ground/ground_weights.hpp"
 #include "node/ground/station_reporter.hpp"
 
@@ -17,6 +18,7 @@ class StationNode final : public MeshNode {
 
   [[nodiscard]] OptionalTime get_wake_time() const override;
   void add_port(const PortSettings& port, TimePoint now) override;
+  std::map<std::string, bool> list_ground_addresses(TimePoint now) override { return directory_.list_addresses(now); }
   [[nodiscard]] NodeStatistics get_statistics() const override;
 
  private:
@@ -29,6 +31,7 @@ class StationNode final : public MeshNode {
     BypassTimer bypass;
     // From the ground node's report.
     bool has_no_store = false;
+    bool is_leaving = false;
     std::map<NodeId, bool> peers;  ///< True if it takes detours for that peer.
   };
 
@@ -57,6 +60,7 @@ class StationNode final : public MeshNode {
   std::uint32_t tunnel_request_count_ = 0;
   BackhaulMeter meter_;
   ByteCount relay_buffer_bytes_;
+  GroundDirectory directory_;
   GroundWeights weights_;
   TimePoint next_weight_update_time_;
   std::map<PortIndex, TimePoint> weight_reply_times_;  ///< The earliest time of each uplink's next one.

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "base/wire/ground_message.hpp"
 #include "node/ground/delay_meter.hpp"
 
 namespace crossflow {
@@ -49,7 +50,7 @@ TEST_F(GroundWeightsTest, NodeWithALongDelayLosesItsWeightAndIsNamedUntilItRecov
   run_for(30s);
   EXPECT_EQ(weights_.get_percentages().at(1), 100U);
   EXPECT_TRUE(list_faults().empty());
-  run_for(30s);
+  run_for(kGroundWeightLifetime);
   EXPECT_TRUE(weights_.get_percentages().empty());
 }
 

@@ -1,0 +1,134 @@
+#include "daemon/udp/backhaul_dialer.hpp"
+
+#include <fmt/ranges.h>
+
+#include <algorithm>
+
+#include "daemon/runtime/log.hpp"
+#include "daemon/runtime/periodic_thread.hpp"
+#include "mesh/link/link.hpp"
+
+namespace crossflow {
+namespace {
+
+constexpr Duration kDialInterval = 500ms;
+/// The name of a node without a session is looked up this often.
+constexpr Duration kResolutionLifetime = 2s;
+/// A port that a peer has dialed is freed after this long without a session.
+constexpr Duration kAcceptedPortTimeout = 10s;
+/// Bounds the memory and the handshakes that senders without a certificate can cause.
+constexpr std::ptrdiff_t kMaxPendingPortCount = 128;
+
+}  // namespace
+
+BackhaulDialer::BackhaulDialer(std::string listen, BackhaulSettings settings, Node& node, UdpNetwork& network,
+                               TaskQueue& tasks, FaultTable& faults)
+    : listen_text_(std::move(listen)),
+      settings_(std::move(settings)),
+      node_(node),
+      network_(network),
+      tasks_(tasks),
+      thread_(start_periodic_thread(kDialInterval, [this, &faults] {
+        const Result<> result = open_socket().and_then([this] { return dial_ground_nodes(); });
+        if (!tasks_.is_closed()) faults.record_result("backhaul", result);
+        return !tasks_.is_closed();
+      })) {}
+
+Result<> BackhaulDialer::open_socket() {
+  if (listen_) return {};
+  ASSIGN_OR_RETURN(const SocketAddress listen, SocketAddress::parse(listen_text_));
+  return tasks_.await_result<void>([&](TimePoint /*now*/) -> Result<> {
+    UdpNetwork::SenderHandler handler;
+    if (!settings_.advertise.empty()) handler = std::bind_front(&BackhaulDialer::accept_sender, this);
+    RETURN_IF_ERROR(network_.open_shared_socket(listen, std::move(handler)));
+    listen_ = listen;
+    return {};
+  });
+}
+
+Result<> BackhaulDialer::dial_ground_nodes() {
+  ASSIGN_OR_RETURN(std::vector<std::string> names,
+                   tasks_.await_result<std::vector<std::string>>([this](TimePoint now) { return release_ports(now); }));
+  if (!settings_.advertise.empty()) names.insert(names.begin(), settings_.advertise);
+  std::erase_if(resolutions_,
+                [&](const auto& entry) { return TimePoint::clock::now() >= entry.second.time + kResolutionLifetime; });
+  std::vector<std::string> errors;
+  for (const std::string& name : names) {
+    if (!resolutions_.contains(name) && !tasks_.is_closed())
+      resolutions_[name] = {SocketAddress::parse_for_family(name, listen_->get_family()), TimePoint::clock::now()};
+    const Result<SocketAddress>& peer = resolutions_[name].address;
+    if (!peer) {
+      if (std::ranges::count(settings_.seeds, name) > 0) errors.push_back(peer.error().message);
+      continue;
+    }
+    // All nodes can have the same list of seeds, so one of them may be this node.
+    if (*peer == *listen_ || (!settings_.advertise.empty() && resolutions_[settings_.advertise].address == *peer))
+      continue;
+    RETURN_IF_ERROR(tasks_.await_result<void>([&](TimePoint now) {
+      dial_address(name, *peer, now);
+      return Result<>();
+    }));
+  }
+  if (errors.empty()) return {};
+  return make_error(ErrorCode::Unavailable, "backhaul.seeds: {}", fmt::join(errors, "; "));
+}
+
+std::vector<std::string> BackhaulDialer::release_ports(TimePoint now) {
+  std::map<std::string, bool> addresses = node_.list_ground_addresses(now);
+  for (auto& [index, port] : ports_) {
+    if (!port.peer) continue;
+    if (has_session(index)) port.session_time = now;
+    const auto entry = addresses.find(port.dialed_address);
+    const bool is_needed = port.dialed_address.empty()
+                               ? now < port.session_time + kAcceptedPortTimeout
+                               : entry != addresses.end() && (has_session(index) || !entry->second);
+    if (!is_needed) release_port(index, now);
+    if (entry != addresses.end() && has_session(index)) entry->second = true;
+  }
+  std::vector<std::string> names;
+  for (const auto& [name, is_connected] : addresses) {
+    if (!is_connected) names.push_back(name);
+  }
+  return names;
+}
+
+void BackhaulDialer::dial_address(const std::string& name, const SocketAddress& peer, TimePoint now) {
+  for (auto& [index, port] : ports_) {
+    if (port.dialed_address == name && port.peer != peer && !has_session(index)) release_port(index, now);
+  }
+  if (!network_.has_port({*listen_, peer})) open_port(peer, name, now);
+}
+
+void BackhaulDialer::accept_sender(const SocketAddress& sender, TimePoint now) {
+  const auto is_pending = [&](const auto& entry) {
+    return entry.second.peer && entry.second.dialed_address.empty() && !has_session(entry.first);
+  };
+  if (std::ranges::count_if(ports_, is_pending) < kMaxPendingPortCount) return open_port(sender, "", now);
+  log_event(LogLevel::Warning, "dial_refused",
+            {{"address", to_string(sender)}, {"error", "too many senders have not completed their handshakes"}});
+}
+
+void BackhaulDialer::open_port(const SocketAddress& peer, std::string dialed_address, TimePoint now) {
+  auto entry = std::ranges::find_if(ports_, [](const auto& candidate) { return !candidate.second.peer; });
+  if (entry == ports_.end()) {
+    if (network_.get_port_count() >= kMaxPortCount) {
+      return log_event(
+          LogLevel::Warning, "dial_refused",
+          {{"address", to_string(peer)}, {"error", fmt::format("a node has at most {} ports", kMaxPortCount)}});
+    }
+    entry = ports_.try_emplace(static_cast<PortIndex>(network_.get_port_count())).first;
+    network_.add_port();
+    node_.add_port({settings_.rate, settings_.rate}, now);
+  }
+  if (network_.connect_port(entry->first, {*listen_, peer})) entry->second = {peer, std::move(dialed_address), now};
+}
+
+void BackhaulDialer::release_port(PortIndex port, TimePoint now) {
+  node_.get_link(port).close_session(now);
+  network_.disconnect_port(port);
+  ports_.at(port) = {};
+}
+
+bool BackhaulDialer::has_session(PortIndex port) const { return node_.get_link(port).get_status().peer.has_value(); }
+
+}  // namespace crossflow

@@ -1,0 +1,59 @@
+// Gives a station or a ground node a port for each ground node that it learns of, and a ground node one for each node
+// that dials it (journal/backhaul.md).
+#pragma once
+
+#include <map>
+#include <thread>
+
+#include "daemon/runtime/fault_table.hpp"
+#include "daemon/runtime/task_queue.hpp"
+#include "daemon/udp/udp_network.hpp"
+#include "node/common/node.hpp"
+
+namespace crossflow {
+
+/// Its ports follow the configured ones, and share the socket of `listen`. A port that is no longer needed stays
+/// without an address until the next one is.
+class BackhaulDialer {
+ public:
+  /// Construct it on the thread that owns `node`, `network` and `tasks`, and close `tasks` before destroying it.
+  BackhaulDialer(std::string listen, BackhaulSettings settings, Node& node, UdpNetwork& network, TaskQueue& tasks,
+                 FaultTable& faults);
+
+  [[nodiscard]] bool has_ports() const { return !ports_.empty(); }
+
+ private:
+  struct Port {
+    std::optional<SocketAddress> peer;  ///< nullopt while the port is free.
+    std::string dialed_address;         ///< Empty if the peer has dialed.
+    TimePoint session_time;             ///< When it last had a session, or got its peer.
+  };
+  struct Resolution {
+    Result<SocketAddress> address;
+    TimePoint time;
+  };
+
+  // These two run on thread_, because a resolver can block.
+  Result<> open_socket();
+  Result<> dial_ground_nodes();
+
+  /// Frees the ports that are no longer needed, and returns the addresses that lack a session.
+  std::vector<std::string> release_ports(TimePoint now);
+  void dial_address(const std::string& name, const SocketAddress& peer, TimePoint now);
+  void accept_sender(const SocketAddress& sender, TimePoint now);
+  void open_port(const SocketAddress& peer, std::string dialed_address, TimePoint now);
+  void release_port(PortIndex port, TimePoint now);
+  [[nodiscard]] bool has_session(PortIndex port) const;
+
+  const std::string listen_text_;
+  const BackhaulSettings settings_;
+  Node& node_;
+  UdpNetwork& network_;
+  TaskQueue& tasks_;
+  std::optional<SocketAddress> listen_;  // Constant once the socket is open.
+  std::map<PortIndex, Port> ports_;
+  std::map<std::string, Resolution> resolutions_;  // Only thread_ uses it.
+  std::jthread thread_;
+};
+
+}  // namespace crossflow

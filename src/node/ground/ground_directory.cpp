@@ -1,0 +1,73 @@
+#include "node/ground/ground_directory.hpp"
+
+#include <set>
+
+#include "node/common/port_set.hpp"
+#include "node/ground/backhaul.pb.h"
+
+namespace crossflow {
+namespace {
+
+/// A node that restarts within this time is found again, even if its seeds are down.
+constexpr Duration kRecordLifetime = 10min;
+/// A station dials the other regions after this long without a session in its own.
+constexpr Duration kRegionTimeout = 3s;
+constexpr std::size_t kMaxRecordCount = 1024;
+
+}  // namespace
+
+void GroundDirectory::handle_report(PortIndex port, const backhaul::GroundReport& report) {
+  std::map<NodeId, Record>& records = reported_records_[port] = {};
+  for (const backhaul::GroundRecord& record : report.records()) {
+    if (record.id() != ports_.get_identity().id) records[record.id()] = {record.address(), record.region()};
+  }
+}
+
+void GroundDirectory::write_records(backhaul::GroundReport& report) const {
+  const auto add_record = [&](NodeId id, const std::string& address, const std::string& region) {
+    if (address.empty()) return;
+    backhaul::GroundRecord& record = *report.add_records();
+    record.set_id(id);
+    record.set_address(address);
+    record.set_region(region);
+  };
+  add_record(ports_.get_identity().id, settings_.advertise, settings_.region);
+  for (const auto& [port, records] : reported_records_) {
+    const auto entry = records.find(ports_.get_status(port).peer->id);
+    if (entry != records.end()) add_record(entry->first, entry->second.address, entry->second.region);
+  }
+}
+
+std::map<std::string, bool> GroundDirectory::list_addresses(TimePoint now) {
+  std::set<NodeId> connected_nodes;
+  for (const auto& [port, records] : reported_records_) {
+    connected_nodes.insert(ports_.get_status(port).peer->id);
+    for (const auto& [id, record] : records) {
+      if (records_.size() < kMaxRecordCount || records_.contains(id))
+        records_[id] = {record.address, record.region, now};
+    }
+  }
+  // A node without any session cannot tell whether its records are outdated.
+  std::erase_if(records_, [&](const auto& entry) {
+    return !connected_nodes.empty() && now > entry.second.report_time + kRecordLifetime;
+  });
+
+  const bool has_region = ports_.get_identity().role == Role::Station && !settings_.region.empty();
+  const auto is_local = [&](const Record& record) { return !has_region || record.region == settings_.region; };
+  const bool has_local_session = std::ranges::any_of(
+      records_, [&](const auto& entry) { return is_local(entry.second) && connected_nodes.contains(entry.first); });
+  if (has_local_session || (!local_session_time_ && !records_.empty())) local_session_time_ = now;
+  const bool dials_all_regions = now > local_session_time_.value_or(now) + kRegionTimeout;
+
+  std::map<std::string, bool> addresses;
+  // Dialing the seeds at all times joins groups of nodes that have started apart.
+  if (!has_region || !has_local_session) {
+    for (const std::string& seed : settings_.seeds) addresses[seed] = false;
+  }
+  for (const auto& [id, record] : records_) {
+    if (is_local(record) || dials_all_regions) addresses[record.address] |= connected_nodes.contains(id);
+  }
+  return addresses;
+}
+
+}  // namespace crossflow
