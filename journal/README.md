@@ -9,10 +9,12 @@ its paths; [the manual](../README.md#manual) describes today's. [`bugs`](bugs/) 
 - [Field kernel and decoder](coding-kernel.md)
 - [Coding modes and mixtures ahead of feedback](coding-modes.md)
 - [Cut-through recoding](cut-through.md)
+- [Early release of a handoff](early-release.md)
 - [Generation size, handoff size and MTU](handoff-size.md)
 - [Streams, segments and generations](stream-format.md)
 - [Link feedback and framing](link-feedback.md)
 - [Link security](link-security.md)
+- [Encryption from the satellite to the ground](end-to-end-encryption.md)
 - [Capacity estimation and pacing](capacity-estimation.md)
 - [Congestion control on shared bottlenecks](congestion-control.md)
 - [Long fades and MTU black holes](long-fades.md)
@@ -96,6 +98,7 @@ its paths; [the manual](../README.md#manual) describes today's. [`bugs`](bugs/) 
 - [What limits one node](node-speed.md)
 - [The cost of a byte](byte-cost.md)
 - [The link layer's CPU cost at 10 Gbit/s](relay-speed.md)
+- [Packets that a hop only authenticates](ciphertext-packets.md)
 - [Shards against the pipeline](relay-shards.md)
 - [Several cores for one node's packets](packet-threads.md)
 - [Memory layout, slow deletion and the measuring method](node-memory-layout.md)

@@ -1,0 +1,60 @@
+# Early release of a handoff
+
+## Problem
+
+A sender kept all symbols of a handoff until the peer had its full rank. At 5% loss, 96% of the handoffs of 64 symbols lose a packet, so nearly all data stayed for
+two rounds, and each repair read all 64 symbols again to replace three. A link whose buffer lasted less than two rounds sent proactive mixtures instead: 1.11 packets for each symbol,
+where 1.05 suffice. The ground then solved each mixture over 64 inputs.
+
+## Options
+
+A design study measured a lean prototype relay on one core of a Xeon guest, in CPU s/GB. Differences below 10% were noise.
+
+| Option | Study | Verdict |
+| --- | --- | --- |
+| Keep the whole handoff | 0.73 | The state before |
+| Mix while the symbols are cached; keep only those mixtures | 0.66; 0.69 | No gain when paired. The second left 0.25% of the generations incomplete |
+| Resend instead of recoding | 0.65 | Loses proactive repair, and the brief asks for recoding |
+| Cauchy coefficients: any d mixtures replace any d losses, so a deficit becomes a new handoff | 0.60, and half the buffers | Not built. See below |
+| **The peer names the missing rows once. The sender frees the others, and mixes only those** | | Chosen |
+
+Cauchy mixtures need a new basis, which every later relay and the ground must recognize. A relay of 0.3.0 preserves no field that could mark it, and cannot convert a mixture. The study therefore
+needed a fleet-wide switch, and streams that avoid a node after its rollback. A mixture of a subset of rows needs none of that: its row mask already describes it, so any later node
+takes it for an ordinary mixture. Only the two ends of one link need feature 4. It also reads d symbols where the Cauchy design reads 64.
+
+- A mask costs about 4 bytes, and is sent once after each change. If that feedback is lost, the sender has only the rank, and mixes all rows as before.
+- A direction that is over 500 times slower than its data sends no such masks, so thin uplinks are unchanged.
+- A single missing row is sent as it is, because a mixture of one row is that row. That needs no feature.
+- A handoff of mixtures has at most eight symbols, and stays whole.
+- A mask that contradicts a later rank ends the session, as other divergences do. No round could complete that handoff.
+- The decoder now omits the inputs that no solution uses.
+
+## Results
+
+`relay_rate`, three alternating runs on an idle 32-core EPYC guest, 61c784b against ca93b7a. The second also counts bits with `popcnt`, and stops scanning
+its handoffs at the first one that is still in flight. Those two gained 0 to 5% when paired on a shared machine, which is within the noise.
+
+| Figure | Before | After |
+| --- | --- | --- |
+| Packets for each symbol | 1.11, 1.11, 1.11 | 1.05, 1.06, 1.04 |
+| CPU s/GB on one core | 1.36, 1.36, 1.38 | 1.30, 1.22, 1.34 |
+| CPU s/GB on up to four | 1.82, 1.84, 1.74 | 1.59, 1.64, 1.56 |
+
+`EarlyReleaseTest` shows that a busy link holds under 60% of the symbols that it held before. The credit pool still budgets the old hold times, so that is headroom and not yet a smaller buffer.
+
+`compare_builds.py` with seeds 1 to 3, as the mean difference and twice its standard error. The second build also had some unrelated changes of that day.
+
+| Scenario | Efficiency | Worst share ratio | Small file p99, s |
+| --- | --- | --- | --- |
+| `quarter_saturated` | +0.000 ± 0.001 | -0.004 ± 0.008 | -0.01 ± 0.20 |
+| `quarter_narrow_mesh` | +0.001 ± 0.000 | +0.008 ± 0.006 | +1.15 ± 2.06 |
+| `quarter_long_fades` | +0.003 ± 0.003 | +0.003 ± 0.011 | -0.07 ± 0.35 |
+| `quarter_degraded` | +0.001 ± 0.000 | +0.000 ± 0.022 | -0.02 ± 0.04 |
+
+**My guess of a large CPU gain was wrong.** Paired on one core of a shared machine, early release alone changed the cost by -6 to +3%. The old relay mixed proactively, while the symbols were in the cache,
+and the new one repairs later, from memory and in more rounds. The gain is 5% of the packets of a link with a short buffer, and the memory.
+
+## What remains
+
+- `get_hold_time()` in `link_session.cpp` can fall to one round plus the loss on such links. Change the send and the receive time together, because the credit pool divides by their ratio, and test with small buffers.
+- The relay's other costs are in [Ciphertext packets](ciphertext-packets.md).
