@@ -253,6 +253,15 @@ paths:
           description: The array `adopted`, with the locations that have a new identity.
           content: { application/json: { schema: { type: object } } }
         default: { $ref: "#/components/responses/Error" }
+  /v1/stores/skip:
+    post:
+      operationId: skipStores
+      summary: State that the catalog has lost no transaction, so that its recovery omits the failed stores.
+      responses:
+        "200":
+          description: The array `skipped`, with their locations.
+          content: { application/json: { schema: { type: object } } }
+        default: { $ref: "#/components/responses/Error" }
   /v1/stores/resolve:
     post:
       operationId: resolvePublication

@@ -90,7 +90,7 @@ class Site:
         return self.source.get_report()["sender"]["acknowledged_files"]
 
     def wait_for_receipts(self, count=30):
-        """Waits for the receipts of files that are submitted from now on."""
+        """Waits until the receipts outnumber the files that have been submitted so far by `count`."""
         expected_count = self.file_count + count
         wait_until(lambda: self.get_receipt_count() >= expected_count)
 
@@ -145,8 +145,9 @@ def test_restored_catalog_regains_its_files_from_the_stores(fleet, sqlite_site, 
             adopt_stores(site.grounds[0])
 
 
-def adopt_stores(ground, *options):
-    wait_until(lambda: ground.send_request("POST", "/v1/stores/adopt?" + "&".join(options)).status == 200, interval_s=0.5)
+def adopt_stores(ground):
+    """A node refuses the command until it has had a link."""
+    wait_until(lambda: ground.send_request("POST", "/v1/stores/adopt").status == 200, interval_s=0.5)
 
 
 def test_lost_catalog_is_rebuilt_only_by_a_command(fleet, sqlite_site):
@@ -164,6 +165,12 @@ def test_new_files_avoid_an_unmounted_store(fleet, sqlite_site):
         site.stores[0].rename(fleet.directory / "unmounted")
         site.stores[0].mkdir()
         site.wait_for_fault(site.grounds[0], "holds no delivery store")
+        site.wait_for_receipts(100)
+        site.stop_grounds()
+        fleet.start_nodes()
+        site.wait_for_fault(site.grounds[0], "crossflow store skip")
+        output = run_crossflow("store", "skip", "--socket", site.grounds[0].socket_path).stdout
+        assert output == f"Skipped {site.stores[0]} until it works again\n"
         site.wait_for_receipts(100)
         assert list(site.stores[0].iterdir()) == []
         (fleet.directory / "unmounted").rename(site.stores[0])

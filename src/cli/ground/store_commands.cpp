@@ -59,6 +59,16 @@ Result<std::string> adopt_stores(const StoreOptions& options) {
          "with 'crossflow send --replaces'.\n";
 }
 
+Result<std::string> skip_stores(const StoreOptions& options) {
+  ASSIGN_OR_RETURN(std::string response, HttpClient(options.fleet.socket_path, kTimeout).send_post("/v1/stores/skip"));
+  if (options.fleet.prints_json) return response;
+  ASSIGN_OR_RETURN(const Json locations, parse_array_field(response, "skipped"));
+  std::string output = locations.empty() ? "The catalog waits for no store.\n" : "";
+  for (const Json& location : locations)
+    output += fmt::format("Skipped {} until it works again\n", location.get<std::string>());
+  return output;
+}
+
 Result<> resolve_publication(const StoreOptions& options, const std::string& file) {
   ASSIGN_OR_RETURN(const TransferKey key, parse_transfer_key(file));
   const std::string target =
@@ -102,6 +112,8 @@ void add_store_commands(CLI::App& app, int& exit_code) {
   CLI::App* const adopt = add_command("adopt", "Make a restored, incomplete or new store the fleet's", adopt_stores);
   adopt->add_option("--index", options->index, "Only this entry of store.locations, from 0");
   adopt->add_flag("--create", options->may_create, "Also accept a new, empty store");
+  add_command("skip", "State that the catalog has lost nothing, so that it need not wait for failed stores",
+              skip_stores);
   CLI::App* const resolve =
       add_command("resolve", "State whether tenants have had the files that 'show' lists", resolve_publications);
   resolve

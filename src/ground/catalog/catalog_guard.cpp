@@ -166,8 +166,12 @@ Result<> CatalogGuard::check_store(std::size_t store_index) {
   std::optional<EntryName> latest_entry = slot.latest_entry;
   lock.unlock();
   // The mutex is not held, so that the check delays no release.
-  const Result<> result = crossflow::check_store(database_, *settings_.locations[store_index].store,
-                                                 (*state)->stores[store_index], latest_entry);
+  Result<> result = crossflow::check_store(database_, *settings_.locations[store_index].store,
+                                           (*state)->stores[store_index], latest_entry);
+  if (result && (*state)->stores[store_index].is_skipped((*state)->epoch)) {
+    result = record_epoch(database_, settings_.locations[store_index], **state, store_index);
+    request_check();
+  }
   set_store_fault(store_index, result);
   RETURN_IF_ERROR(result);
   lock.lock();
@@ -201,6 +205,8 @@ void CatalogGuard::end_unusable_session(const CatalogState& state, Slot& slot) {
 Result<std::shared_ptr<WriterSession>> CatalogGuard::acquire_session(const CatalogState& state,
                                                                      std::size_t store_index) {
   RETURN_IF_ERROR(get_store_status(store_index));
+  if (state.stores[store_index].is_skipped(state.epoch))
+    return make_error(ErrorCode::Unavailable, "store {} is skipped until it passes a check", store_index);
   BlobStore& store = *settings_.locations[store_index].store;
   Slot& slot = slots_[store_index];
   const std::lock_guard slot_lock(slot.mutex);
@@ -277,6 +283,18 @@ Result<bool> CatalogGuard::close_stalled_session(const CatalogState& state, cons
   if (result) return true;
   request_check();
   return tl::make_unexpected(record_store_error(store_index, result.error()));
+}
+
+Result<std::vector<std::string>> CatalogGuard::skip_failed_stores() {
+  const std::lock_guard open_lock(open_mutex_);
+  std::unique_lock lock(mutex_);
+  const KnownStores known = known_;
+  lock.unlock();
+  ASSIGN_OR_RETURN(const auto indices, recovery_.skip_failed_stores(known));
+  RETURN_IF_ERROR(refresh_state());
+  std::vector<std::string> locations;
+  for (const std::size_t index : indices) locations.push_back(settings_.locations[index].store->get_location());
+  return locations;
 }
 
 Result<std::vector<std::string>> CatalogGuard::adopt_stores(std::optional<std::size_t> store_index, bool may_create) {

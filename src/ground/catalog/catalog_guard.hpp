@@ -70,6 +70,8 @@ class CatalogGuard {
   Result<> check_store(std::size_t store_index);
   /// As Recovery::adopt_stores(), but returns locations.
   Result<std::vector<std::string>> adopt_stores(std::optional<std::size_t> store_index, bool may_create);
+  /// As Recovery::skip_failed_stores(), but returns locations.
+  Result<std::vector<std::string>> skip_failed_stores();
 
   /// These fail with Unavailable during a fault.
   Result<StatePointer> acquire_state();

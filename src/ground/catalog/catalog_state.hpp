@@ -18,6 +18,8 @@ struct StoreRow {
   std::uint64_t recorded_epoch = 0;
   std::uint64_t imported_epoch = 0;
 
+  /// An operator has let the recovery of `epoch` go on without the store, and the store has not returned since.
+  [[nodiscard]] bool is_skipped(std::uint64_t epoch) const { return imported_epoch == epoch && recorded_epoch < epoch; }
   /// An operator has adopted the store since this session, so it may lack the session's entries and content.
   [[nodiscard]] bool may_lack_session(std::uint64_t session_id) const;
 };

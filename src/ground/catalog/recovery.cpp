@@ -64,6 +64,18 @@ Result<> check_store(Database& database, BlobStore& store, const StoreRow& row,
   return {};
 }
 
+Result<> record_epoch(Database& database, const CatalogLocation& location, const CatalogState& state,
+                      std::size_t store_index) {
+  ASSIGN_OR_RETURN(const auto rows, database.read_rows({"SELECT nonce FROM epochs WHERE epoch = $1", {state.epoch}}));
+  if (rows.empty()) return make_error(ErrorCode::Unavailable, "the catalog has lost epoch {}", state.epoch);
+  const EpochRecord record{state.epoch, rows[0][0].get_unsigned(), state.stores, store_index};
+  RETURN_IF_ERROR(write_epoch_record(*location.store, record, location.catalog_location));
+  const TransactionResult results =
+      database.run_write({make_epoch_assertion(state.epoch),
+                          {"UPDATE stores SET recorded_epoch = $1 WHERE store_id = $2", {state.epoch, store_index}}});
+  return results ? Result<>() : make_error(ErrorCode::Unavailable, "{}", results.error().message);
+}
+
 Result<CatalogState> Recovery::open_catalog(const KnownStores& known, WallTime now) {
   ASSIGN_OR_RETURN(CatalogState state, read_state());
   if (state.stores.empty()) {
@@ -91,8 +103,16 @@ Result<CatalogState> Recovery::open_catalog(const KnownStores& known, WallTime n
   if (state.is_recovered && !needs_epoch) return state;
 
   // Otherwise a superseded catalog would take the stores back.
-  RETURN_IF_ERROR(
-      visit_stores([&](std::size_t index) { return check_store_and_heads(state.stores[index], unknown_heads); }));
+  Result<> checks = visit_stores([&](std::size_t index) {
+    const StoreRow& row = state.stores[index];
+    return !needs_epoch && row.is_skipped(state.epoch) ? Result<>() : check_store_and_heads(row, unknown_heads);
+  });
+  if (!checks && state.epoch > 0 && locations_.size() > 1 && unknown_heads.empty()) {
+    checks.error().message +=
+        ". The catalog's recovery needs every store; if its database was only restarted, "
+        "'crossflow store skip' continues without the failed ones";
+  }
+  RETURN_IF_ERROR(checks);
   if (needs_epoch) {
     for (StoreRow& row : state.stores) row.location = locations_[row.identity.index].store->get_location();
     RETURN_IF_ERROR(start_epoch(state, state.epoch + 1));
@@ -203,6 +223,7 @@ Result<> Recovery::finish_epoch(const CatalogState& state) {
   RETURN_IF_ERROR(visit_stores([&](std::size_t index) { return import_store(state, state.stores[index]); }));
   // Only now does the catalog have every claim that can exclude another.
   const Result<> closures = visit_stores([&](std::size_t index) -> Result<> {
+    if (state.stores[index].is_skipped(state.epoch)) return {};
     SessionCloser closer(database_, *locations_[index].store, state.stores[index], state.epoch);
     ASSIGN_OR_RETURN(const auto rows,
                      database_.read_rows({kUnclosedSessionQuery, {index, state.epoch << kSessionSequenceBits}}));
@@ -219,16 +240,14 @@ Result<> Recovery::import_store(const CatalogState& state, const StoreRow& row) 
   const std::size_t index = row.identity.index;
   BlobStore& store = *locations_[index].store;
   const std::uint64_t end_session_id = state.epoch << kSessionSequenceBits;
-  ASSIGN_OR_RETURN(const StatementResults results,
-                   database_.run_read({{"SELECT nonce FROM epochs, stores WHERE epoch = $1 AND store_id = $2"
-                                        " AND imported_epoch < $1",
-                                        {state.epoch, index}},
-                                       {"SELECT node_id, session_id, nonce, state FROM sessions WHERE store_id = $1"
-                                        " AND session_id < $2",
-                                        {index, end_session_id}}}));
+  ASSIGN_OR_RETURN(
+      const StatementResults results,
+      database_.run_read({{"SELECT 1 FROM stores WHERE store_id = $1 AND imported_epoch < $2", {index, state.epoch}},
+                          {"SELECT node_id, session_id, nonce, state FROM sessions WHERE store_id = $1"
+                           " AND session_id < $2",
+                           {index, end_session_id}}}));
   if (results[0].rows.empty()) return {};
-  const EpochRecord record{state.epoch, results[0].rows[0][0].get_unsigned(), state.stores, index};
-  RETURN_IF_ERROR(write_epoch_record(store, record, locations_[index].catalog_location));
+  RETURN_IF_ERROR(record_epoch(database_, locations_[index], state, index));
   // In the order of their IDs, so that a rebuilt release log is roughly in the order of time.
   std::map<std::uint64_t, SessionName> sessions;
   ASSIGN_OR_RETURN(const auto listed_sessions, list_sessions(store));
@@ -241,10 +260,33 @@ Result<> Recovery::import_store(const CatalogState& state, const StoreRow& row) 
   }
   SessionCloser closer(database_, store, row, state.epoch);
   for (const auto& [id, session] : sessions) RETURN_IF_ERROR(closer.import_session(session));
-  RETURN_IF_ERROR(database_.run_write(
-      {make_epoch_assertion(state.epoch),
-       {"UPDATE stores SET recorded_epoch = $1, imported_epoch = $1 WHERE store_id = $2", {state.epoch, index}}}));
+  RETURN_IF_ERROR(
+      database_.run_write({make_epoch_assertion(state.epoch),
+                           {"UPDATE stores SET imported_epoch = $1 WHERE store_id = $2", {state.epoch, index}}}));
   return {};
+}
+
+Result<std::vector<std::size_t>> Recovery::skip_failed_stores(const KnownStores& known) {
+  ASSIGN_OR_RETURN(const CatalogState state, read_state());
+  if (state.is_recovered && state.has_same_incarnation) return {};
+  ASSIGN_OR_RETURN(const KnownStores unknown_heads, find_unknown_heads(state, known));
+  if (!unknown_heads.empty() || state.stores.size() != locations_.size())
+    return make_error(ErrorCode::Conflict,
+                      "the catalog lacks receipts or stores of the fleet, so it needs every store");
+  const BatchResults checks = run_in_parallel(
+      locations_.size(), [&](std::size_t index) { return check_store_and_heads(state.stores[index], {}); },
+      get_thread_count());
+  std::vector<std::size_t> indices;
+  Statements statements;
+  for (std::size_t index = 0; index < locations_.size(); ++index) {
+    if (checks[index]) continue;
+    indices.push_back(index);
+    statements.push_back({"UPDATE stores SET imported_epoch = $1 WHERE store_id = $2", {state.epoch + 1, index}});
+  }
+  // That is also how a superseded catalog finds its stores.
+  if (indices.size() == locations_.size()) return make_error(ErrorCode::Conflict, "every store fails its check");
+  if (!indices.empty()) RETURN_IF_ERROR(start_epoch(state, state.epoch + 1, std::move(statements)));
+  return indices;
 }
 
 Result<std::vector<std::size_t>> Recovery::adopt_stores(std::optional<std::size_t> store_index, bool may_create,
@@ -359,8 +401,11 @@ Result<> Recovery::visit_stores(const std::function<Result<>(std::size_t)>& visi
     return make_error(result.error().code, "store {}: {}", locations_[index].store->get_location(),
                       result.error().message);
   };
-  const std::size_t thread_count = std::min(kMaxStoreThreadCount, locations_[0].store->get_max_caller_count());
-  return run_in_parallel(locations_.size(), visit_store, thread_count).get_first_failure();
+  return run_in_parallel(locations_.size(), visit_store, get_thread_count()).get_first_failure();
+}
+
+std::size_t Recovery::get_thread_count() const {
+  return std::min(kMaxStoreThreadCount, locations_[0].store->get_max_caller_count());
 }
 
 }  // namespace crossflow

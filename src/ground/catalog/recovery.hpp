@@ -25,6 +25,10 @@ struct EntryName {
 /// that the catalog names. `latest_entry` must be there too, and becomes the latest one after a success.
 Result<> check_store(Database& database, BlobStore& store, const StoreRow& row, std::optional<EntryName>& latest_entry);
 
+/// Gives a store the record of the current epoch, after which sessions can start there.
+Result<> record_epoch(Database& database, const CatalogLocation& location, const CatalogState& state,
+                      std::size_t store_index);
+
 /// Blocking, for one thread at a time. Any number of processes may run it, and each continues the work of the others.
 class Recovery {
  public:
@@ -39,6 +43,9 @@ class Recovery {
   /// the indices of the stores that had a fault.
   Result<std::vector<std::size_t>> adopt_stores(std::optional<std::size_t> store_index, bool may_create,
                                                 const KnownStores& known, WallTime now);
+  /// Starts an epoch whose recovery omits the stores that fail their check, on an operator's word that the catalog has
+  /// lost no transaction. Returns their indices.
+  Result<std::vector<std::size_t>> skip_failed_stores(const KnownStores& known);
 
  private:
   Result<CatalogState> read_state();
@@ -59,6 +66,7 @@ class Recovery {
   Result<> check_journal(const StoreRow& row, const KnownStores& known);
   /// Names the store in an error. Each process starts with another store, so that they share the work.
   Result<> visit_stores(const std::function<Result<>(std::size_t store_index)>& visit);
+  [[nodiscard]] std::size_t get_thread_count() const;
 
   Database& database_;
   const std::span<const CatalogLocation> locations_;

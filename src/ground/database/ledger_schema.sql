@@ -28,7 +28,7 @@ CREATE TABLE IF NOT EXISTS stores (
   lineage_id BIGINT NOT NULL,
   adoption_epoch BIGINT NOT NULL,       -- In which it got that identity. It may lack what earlier sessions wrote.
   recorded_epoch BIGINT NOT NULL,       -- Of the latest epoch record that the store is known to have.
-  imported_epoch BIGINT NOT NULL        -- The latest epoch whose recovery has imported the store's journal.
+  imported_epoch BIGINT NOT NULL        -- The latest epoch whose recovery has imported or skipped the store's journal.
 );
 
 -- One writer's chain of journal entries in one store.

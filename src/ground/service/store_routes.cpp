@@ -52,6 +52,13 @@ Result<HttpResponse> adopt_stores(StoreSupervisor& supervisor, TaskQueue& tasks,
   return HttpResponse{.body = dump_json(Json{{"adopted", locations}}) + '\n'};
 }
 
+Result<HttpResponse> skip_stores(StoreSupervisor& supervisor, TaskQueue& tasks, const HttpRequest& /*request*/) {
+  const auto start_call = [&supervisor](auto finish, TimePoint /*now*/) { supervisor.skip_failed_stores(finish); };
+  ASSIGN_OR_RETURN(const auto locations, tasks.await_callback<std::vector<std::string>>(start_call));
+  for (const std::string& location : locations) log_event(LogLevel::Warning, "store_skipped", {{"location", location}});
+  return HttpResponse{.body = dump_json(Json{{"skipped", locations}}) + '\n'};
+}
+
 Result<HttpResponse> resolve_publication(StoreSupervisor& supervisor, TaskQueue& tasks, const HttpRequest& request) {
   const FileKey key{request.find_parameter("tenant").value_or(""), request.find_parameter("file_id").value_or("")};
   RETURN_IF_ERROR(validate_file_key(key));
@@ -77,6 +84,8 @@ void add_store_routes(HttpRouter& router, StoreSupervisor& supervisor, TaskQueue
                     "/v1/stores/adopt",
                     {"index", "create"},
                     std::bind_front(adopt_stores, std::ref(supervisor), std::ref(tasks))});
+  router.add_route(
+      {"POST", "/v1/stores/skip", {}, std::bind_front(skip_stores, std::ref(supervisor), std::ref(tasks))});
   router.add_route({"POST",
                     "/v1/stores/resolve",
                     {"tenant", "file_id", "outcome"},

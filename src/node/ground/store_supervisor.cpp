@@ -162,6 +162,13 @@ void StoreSupervisor::adopt_stores(std::optional<std::size_t> index, bool may_cr
       std::move(callback));
 }
 
+void StoreSupervisor::skip_failed_stores(AdoptionCallback callback) {
+  if (catalog_ == nullptr) return callback(make_error(ErrorCode::InvalidArgument, "the stores have no catalog"));
+  if (const Result<> result = check_fleet_knowledge(); !result) return callback(tl::make_unexpected(result.error()));
+  submit_monitored_call(
+      *monitor_, 0, poll_time_, [this] { return catalog_->get_guard().skip_failed_stores(); }, std::move(callback));
+}
+
 void StoreSupervisor::resolve_publication(const FileKey& key, bool was_published,
                                           std::function<void(Result<>)> callback) {
   const std::size_t index = combined_store_->get_store_index(key);

@@ -43,6 +43,8 @@ class StoreSupervisor {
   void allow_announcements();
   /// Adopts each store that is wrong or incomplete (see GuardedStore::adopt_store), or only the one at `index`.
   void adopt_stores(std::optional<std::size_t> index, bool may_create, AdoptionCallback callback);
+  /// Calls CatalogGuard::skip_failed_stores().
+  void skip_failed_stores(AdoptionCallback callback);
   /// Calls DeliveryStore::resolve_publication().
   void resolve_publication(const FileKey& key, bool was_published, std::function<void(Result<>)> callback);
   /// Competes with the release of `key`, and returns the durable record of the winner. Idempotent.

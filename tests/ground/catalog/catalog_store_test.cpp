@@ -75,6 +75,37 @@ TEST(StoreChoiceTest, UploadMovesOnceItsStoreHasFailedForAWhile) {
   EXPECT_THAT(site.list_leftovers("acme"), IsEmpty());
 }
 
+TEST(CatalogStoreTest, RecoveryWaitsForAFailedStoreUnlessItIsSkipped) {
+  CatalogSite site("dd", 1);
+  const SampleFile file = make_small_file(0);
+  const auto is_published = [&] {
+    return *site.observer->has_path("store-0/acme/0") || *site.observer->has_path("store-1/acme/0");
+  };
+  // The node dies directly after its rename.
+  EXPECT_FALSE(file.deliver_file(*site.start_process({[&] { return !is_published(); }})));
+  const std::size_t index = *site.observer->has_path("store-0/acme/0") ? 0 : 1;
+  EXPECT_THAT(site.take_releases(file.key.file, file.release.name), ElementsAre(file.content));
+  site.failing_directory = CatalogSite::get_directory(index);
+  site.catalog.restart_server();
+  const auto store = site.start_process();
+  EXPECT_THAT(describe_result(make_small_file(1).deliver_file(*store)), HasSubstr("crossflow store skip"));
+
+  EXPECT_THAT(require_value(store->get_guard().skip_failed_stores()), ElementsAre(site.failing_directory));
+  for (int number = 1; number < 10; ++number)
+    EXPECT_EQ(require_value(make_small_file(number).deliver_file(*store)).store_index, 1 - index);
+  EXPECT_FALSE(file.deliver_file(*store));
+
+  site.failing_directory.clear();
+  site.now += StoreSelector::kErrorPenalty;
+  require_value(store->get_guard().check_store(index));
+  EXPECT_EQ(require_value(file.deliver_file(*store)).store_index, index);
+  EXPECT_THAT(site.take_releases(file.key.file, file.release.name), IsEmpty());
+  std::set<std::size_t> indices;
+  for (int number = 10; number < 30; ++number)
+    indices.insert(require_value(make_small_file(number).deliver_file(*store)).store_index);
+  EXPECT_THAT(indices, ElementsAre(0, 1));
+}
+
 TEST(StoreSelectorTest, OmitsASlowOrHangingStoreUntilItsLatencyExpires) {
   TimePoint now;
   StoreSelector selector(3, [&] { return now; }, /*seed=*/1);
