@@ -13,8 +13,8 @@ passes from one configuration to the next.
 | Pass them in a `memfd` (chosen) | `RestartState` has the configuration's text, the overrides and the credentials, for the trial and for its rollback. A crash discards it |
 | A parent process that supervises the node | It could also abandon a thread that no signal ends. But the process ID changes at each restart, for systemd and every tool |
 
-I expected `exec` to remove code. It added about 140 lines, because the previous values were simply objects before. It also clears the lines that `fleet logs` shows,
-so `change_rolled_back` carries the trial's last three warnings. If `exec` fails, the node exits, and its supervisor starts it as after a crash.
+I expected `exec` to remove code. It added about 140 lines, because the previous values were simply objects before. The first version also cleared the lines that `fleet logs` shows,
+and so the log of a failed trial. They now pass through the same `memfd`, 2 MB at most, and `change_rolled_back` repeats the trial's last three warnings. If `exec` fails, the node exits, and its supervisor starts it as after a crash.
 
 ## What still reads `/proc`
 

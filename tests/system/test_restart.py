@@ -27,6 +27,13 @@ def test_rollback_needs_neither_the_configuration_nor_the_keys_on_the_disk(fleet
     assert "change_rolled_back" in operator.run_command("logs", "source").stdout
 
 
+def test_logs_have_the_lines_of_a_trial_after_its_rollback(fleet):
+    operator = start_commanded_fleet(fleet)
+    operator.run_command("set", "source", "ports=[]", "--rollback-after", "1", exit_code=1)
+    logs = operator.run_command("logs", "source", "--level", "info").stdout
+    assert logs.count("node_started") == 3 and "change_rolled_back" in logs
+
+
 def test_restarts_keep_the_process_and_leak_no_descriptor_after_an_upgrade_of_the_executable(fleet):
     configure_commanded_fleet(fleet)
     source = fleet.nodes["source"]

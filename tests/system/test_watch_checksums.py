@@ -5,6 +5,7 @@ import os
 import random
 import signal
 import subprocess
+import time
 
 import pytest
 
@@ -67,6 +68,33 @@ def test_equal_marker_waits_for_its_own_files(fleet):
         wait_for_entries(source, "waiting", ["dark.sha256"])
         (directory / "dark").write_text("pixels")
         assert list_names(source, directory) == ["dark"] * count + ["dark.sha256"] * count
+
+
+@pytest.mark.parametrize("removes_files", [True, False])
+@pytest.mark.parametrize("command", [["cp", "-r"], ["rsync", "-r"]], ids=["cp", "rsync"])
+def test_retry_of_an_interrupted_copy_without_times_sends_each_file_once(fleet, command, removes_files):
+    source, directory = start_watch(fleet, "checksum", move=removes_files)
+    original = fleet.directory / "pass"
+    original.mkdir()
+    (original / "SHA256SUMS").write_text(f"{HASH}  first\n{HASH}  second\n")
+    (original / "first").write_text("pixels")
+    (original / "second").write_text("pix")
+    subprocess.run([*command, original, directory], check=True)
+    copy_time = time.time()
+    assert list_names(source, directory) == ["pass/first"]
+    source.stop()
+    source.start()
+    wait_until(lambda: time.time() > copy_time + 1.1)  # An ID can have whole seconds.
+    (original / "second").write_text("pixels")
+    subprocess.run([*command, original, directory], check=True)
+    assert list_names(source, directory) == ["pass/SHA256SUMS", "pass/first", "pass/second"]
+    assert os.listdir(directory) == ([] if removes_files else ["pass"])
+
+
+def test_marker_with_an_oversized_name_is_rejected(fleet):
+    source, directory = start_watch(fleet, "checksum")
+    (directory / "SHA256SUMS").write_text(f"{HASH}  {'a/' * 5000}scene\n")
+    assert "a name of 10005 bytes" in wait_for_entries(source, "rejected", ["SHA256SUMS"])["SHA256SUMS"]
 
 
 def test_marker_waits_for_a_partial_file_that_was_deleted(fleet):

@@ -136,7 +136,8 @@ RestartState ChangeSupervisor::prepare_restart() const {
   state.values = change_->other_values;
   if (trial_deadline_) {
     state.rolled_back_command_id = change_->command_id;
-    state.trial_warnings = list_recent_log_lines(LogLevel::Warning, kReportedWarningCount, TimePoint::min());
+    const TimePoint start_time = *trial_deadline_ - change_->timeout_ms * 1ms;
+    state.trial_warnings = list_recent_log_lines(LogLevel::Warning, kReportedWarningCount, start_time);
     return state;
   }
   state.has_trial = true;

@@ -60,7 +60,9 @@ std::optional<RestartState> take_restart_state() {
   const FileDescriptor descriptor(static_cast<int>(std::strtol(value, nullptr, 10)));
   unsetenv(kDescriptorVariable);
   try {
-    return nlohmann::json::from_cbor(std::ifstream(get_descriptor_path(descriptor.get()))).get<RestartState>();
+    const auto contents = nlohmann::json::from_cbor(std::ifstream(get_descriptor_path(descriptor.get())));
+    import_recent_log_lines(contents.at("log").get_binary());
+    return contents.at("state").get<RestartState>();
   } catch (const nlohmann::json::exception&) {
     return std::nullopt;  // Another version has written it.
   }
@@ -69,7 +71,8 @@ std::optional<RestartState> take_restart_state() {
 Error execute_restart(const RestartState& state) {
   flush_log();
   // Unlike JSON, CBOR takes any bytes in a string.
-  const Bytes contents = nlohmann::json::to_cbor(state);
+  const Bytes contents =
+      nlohmann::json::to_cbor({{"state", state}, {"log", nlohmann::json::binary(export_recent_log_lines())}});
   const FileDescriptor descriptor(memfd_create("restart-state", 0));
   if (!descriptor || write(descriptor.get(), contents.data(), contents.size()) != std::ssize(contents))
     return make_errno_error(ErrorCode::Io, "cannot pass the node's settings to its next start").value();

@@ -34,13 +34,15 @@ struct RestartState {
   PendingChange trial;
   std::string change_error;                  ///< Of the latest change.
   std::uint64_t rolled_back_command_id = 0;  ///< 0 unless this restart is a rollback.
-  std::vector<std::string> trial_warnings;   ///< For `fleet logs`, which shows only the lines of the running image.
+  std::vector<std::string> trial_warnings;   ///< The last ones of the trial that is rolled back.
   bool has_locked_state_directory = false;
 };
 
-/// Returns nullopt at a first start. Call it once, before any other thread runs.
+/// Returns nullopt at a first start, and otherwise also restores the lines of `fleet logs`. Call it once, before any
+/// other thread runs.
 std::optional<RestartState> take_restart_state();
-/// Keeps the process ID and the arguments, and ends every other thread. Returns only after a failure.
+/// Keeps the process ID, the arguments and the recent log lines, and ends every other thread. Returns only after a
+/// failure.
 Error execute_restart(const RestartState& state);
 
 /// Fails if a thread of this process stays in one uninterruptible wait for 10 s, for which the call blocks. Nothing can

@@ -109,8 +109,8 @@ std::uint64_t dropped_line_count = 0;
 LogSettings log_settings;
 std::mutex log_mutex;
 std::map<std::string, EventLimiter, std::less<>> limiters;
-using RecentLine = std::pair<TimePoint, std::string>;
-std::map<LogLevel, std::deque<RecentLine>> recent_lines;  // Newest first.
+using RecentLine = std::pair<TimePoint::rep, std::string>;  // The clock continues across an exec.
+std::map<LogLevel, std::deque<RecentLine>> recent_lines;    // Newest first.
 
 bool can_omit_quotes(const std::string& text) {
   return !text.empty() && std::ranges::all_of(text, [](char character) {
@@ -172,7 +172,7 @@ void log_event(LogLevel level, std::string_view event, std::initializer_list<Log
   const std::string line = (log_settings.format == LogFormat::Json ? dump_json(record) : dump_logfmt(record)) + '\n';
   std::deque<RecentLine>& recent = recent_lines[level];
   if (recent.size() == kRecentLinesPerLevel) recent.pop_back();
-  recent.emplace_front(now, line.substr(0, std::min(line.size() - 1, kMaxRecentLineBytes)));
+  recent.emplace_front(now.time_since_epoch().count(), line.substr(0, std::min(line.size() - 1, kMaxRecentLineBytes)));
   const bool is_accepted = line_queue ? line_queue->push_line(line) : write_line(line) == 0;
   dropped_line_count = is_accepted ? 0 : dropped_line_count + 1;
 }
@@ -182,13 +182,23 @@ std::vector<std::string> list_recent_log_lines(LogLevel min_level, std::size_t m
   std::vector<const RecentLine*> matches;
   for (auto entry = recent_lines.lower_bound(min_level); entry != recent_lines.end(); ++entry) {
     for (const RecentLine& line : entry->second) {
-      if (line.first >= min_time) matches.push_back(&line);
+      if (line.first >= min_time.time_since_epoch().count()) matches.push_back(&line);
     }
   }
   std::ranges::sort(matches, std::greater(), &RecentLine::first);
   std::vector<std::string> lines(std::min(matches.size(), max_count));
   for (std::size_t index = 0; index < lines.size(); ++index) lines[index] = matches[index]->second;
   return lines;
+}
+
+std::vector<std::uint8_t> export_recent_log_lines() {
+  const std::scoped_lock lock(log_mutex);
+  return nlohmann::json::to_cbor(recent_lines);
+}
+
+void import_recent_log_lines(const std::vector<std::uint8_t>& data) {
+  const std::scoped_lock lock(log_mutex);
+  nlohmann::json::from_cbor(data).get_to(recent_lines);
 }
 
 }  // namespace crossflow

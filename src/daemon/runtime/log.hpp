@@ -50,5 +50,9 @@ void log_event(LogLevel level, std::string_view event, std::initializer_list<Log
 /// Thread-safe. Returns lines that this process has logged since `min_time`, newest first and without newlines. Each
 /// level keeps its own latest lines, so frequent events do not displace errors.
 std::vector<std::string> list_recent_log_lines(LogLevel min_level, std::size_t max_count, TimePoint min_time);
+/// Thread-safe. Serializes the recent lines for the next program image of this process.
+std::vector<std::uint8_t> export_recent_log_lines();
+/// Thread-safe. Replaces the recent lines. `data` must be a result of export_recent_log_lines().
+void import_recent_log_lines(const std::vector<std::uint8_t>& data);
 
 }  // namespace crossflow

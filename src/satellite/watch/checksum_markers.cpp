@@ -2,6 +2,7 @@
 
 #include <filesystem>
 
+#include "base/naming/names.hpp"
 #include "satellite/watch/entry_rules.hpp"
 #include "satellite/watch/sent_files.hpp"
 #include "satellite/watch/watched_file.hpp"
@@ -17,6 +18,11 @@ constexpr std::size_t kMaxLineCount = 1'000'000;
 Result<std::string> resolve_name(const WatchSettings& settings, const std::string& marker_name,
                                  const std::string& listed_name) {
   namespace fs = std::filesystem;
+  // An absolute name also has the root and a separator.
+  if (listed_name.size() > settings.directory.size() + 1 + kMaxFileNameBytes) {
+    return make_error(ErrorCode::InvalidArgument, "it lists a name of {} bytes, and the limit is {}",
+                      listed_name.size(), kMaxFileNameBytes);
+  }
   const fs::path root = settings.directory;
   const fs::path path = listed_name.empty() ? root / find_marker_target(settings, marker_name).value_or("")
                                             : root / get_parent_name(marker_name) / listed_name;
@@ -108,11 +114,22 @@ void ChecksumMarkers::sync_records() {
   if (std::exchange(needs_sync_, false)) log_index_error(records_.sync_entries());
 }
 
-void ChecksumMarkers::end_submission(const std::string& name, const std::optional<Digest>& accepted_hash) {
+void ChecksumMarkers::end_submission(const std::string& name, const std::optional<SentVersion>& accepted_version) {
   for (const Listing& listing : list_listings(name)) {
     if (get_record({name, listing.hash}) == Record::Started) set_record({name, listing.hash}, Record::None);
-    if (listing.hash == accepted_hash) set_record({name, listing.hash}, Record::Accepted);
+    if (accepted_version && listing.hash == accepted_version->content_hash)
+      set_record({name, listing.hash}, Record::Accepted, accepted_version->file_id);
   }
+}
+
+std::vector<std::string> ChecksumMarkers::list_accepted_ids(const std::string& name) {
+  std::vector<std::string> file_ids;
+  for (const Listing& listing : list_listings(name)) {
+    const Bytes* const value = records_.mark_fingerprint(compute_record_key({name, listing.hash}));
+    if (value != nullptr && static_cast<Record>(value->front()) == Record::Accepted)
+      file_ids.emplace_back(value->begin() + 1, value->end());
+  }
+  return file_ids;
 }
 
 bool ChecksumMarkers::has_record(const ChecksumLine& file) { return get_record(file) != Record::None; }
@@ -136,8 +153,11 @@ ChecksumMarkers::Record ChecksumMarkers::get_record(const ChecksumLine& file) {
   return value == nullptr ? Record::None : static_cast<Record>(value->front());
 }
 
-void ChecksumMarkers::set_record(const ChecksumLine& file, Record record) {
-  log_index_error(records_.add_fingerprint(compute_record_key(file), {static_cast<std::uint8_t>(record)}));
+void ChecksumMarkers::set_record(const ChecksumLine& file, Record record, std::string_view file_id) {
+  Bytes value = {static_cast<std::uint8_t>(record)};
+  std::ranges::copy(file_id, std::back_inserter(value));
+  value.resize(kRecordBytes);
+  log_index_error(records_.add_fingerprint(compute_record_key(file), value));
 }
 
 }  // namespace crossflow

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "satellite/watch/checksum_format.hpp"
+#include "satellite/watch/file_ids.hpp"
 #include "satellite/watch/fingerprint_index.hpp"
 #include "satellite/watch/watch_settings.hpp"
 
@@ -22,6 +23,9 @@ class ChecksumMarkers {
     Digest hash{};
   };
 
+  /// The state of a record, and the file ID of an accepted file.
+  static constexpr std::size_t kRecordBytes = 1 + kWatchedFileIdLength;
+
   ChecksumMarkers(const WatchSettings& settings, FingerprintIndex records)
       : settings_(settings), records_(std::move(records)) {}
 
@@ -39,7 +43,9 @@ class ChecksumMarkers {
   void start_submission(const std::string& name);
   /// Makes each earlier start_submission() durable.
   void sync_records();
-  void end_submission(const std::string& name, const std::optional<Digest>& accepted_hash);
+  void end_submission(const std::string& name, const std::optional<SentVersion>& accepted_version);
+  /// Returns the IDs under which `name` was accepted for the markers that still wait.
+  std::vector<std::string> list_accepted_ids(const std::string& name);
   bool has_record(const ChecksumLine& file);
   /// Call it once the marker is taken, so that a later one with the same lines waits for its own files.
   void erase_records(const std::string& marker_name, const std::vector<ChecksumLine>& files);
@@ -50,7 +56,7 @@ class ChecksumMarkers {
   enum class Record : std::uint8_t { None, Started, Accepted };
 
   Record get_record(const ChecksumLine& file);
-  void set_record(const ChecksumLine& file, Record record);
+  void set_record(const ChecksumLine& file, Record record, std::string_view file_id = "");
   void erase_marker(const std::string& name);
 
   const WatchSettings& settings_;

@@ -8,7 +8,8 @@ Result<WatchRecords> WatchRecords::open(const WatchSettings& settings, const Wat
   ASSIGN_OR_RETURN(SentFiles sent_files, SentFiles::open(path, environment.node_name));
   ASSIGN_OR_RETURN(PendingReceipts receipts, PendingReceipts::open(path + ".receipts", settings.tenant, environment));
   ASSIGN_OR_RETURN(FingerprintIndex declarations, FingerprintIndex::open(file_system, path + ".declared"));
-  ASSIGN_OR_RETURN(FingerprintIndex listed_files, FingerprintIndex::open(file_system, path + ".listed", 1));
+  ASSIGN_OR_RETURN(FingerprintIndex listed_files,
+                   FingerprintIndex::open(file_system, path + ".listed", ChecksumMarkers::kRecordBytes));
   return WatchRecords{settings, std::move(sent_files), std::move(receipts), std::move(declarations),
                       ChecksumMarkers(settings, std::move(listed_files))};
 }

@@ -316,6 +316,7 @@ class WatchSession {
 
   void start_submission(Entry entry, const std::shared_ptr<WatchedFile>& file) {
     file->is_lost = records_.detect_loss(file->name, file->status);
+    file->earlier_file_ids = records_.checksums.list_accepted_ids(file->name);
     if (const auto known = content_hashes_.extract(file->name);
         known && known.mapped().first == entry->second.fingerprint)
       file->content_hash = known.mapped().second;
@@ -363,7 +364,7 @@ class WatchSession {
     records_.damaged_names.erase(name);
     status_.erase_entry(name);
     records_.declarations.erase_fingerprint(compute_fingerprint(name, file.status));
-    records_.checksums.end_submission(name, file.content_hash);
+    records_.checksums.end_submission(name, file.sent_version);
     if (settings_.removes_files) {
       directories_.remove_emptied_directories(file);
     } else if (file.sent_version) {

@@ -115,6 +115,7 @@ class Submission {
         new_id, derive_id(!settings_.removes_files),
         derive_legacy_file_id(node_name, file_.name, version_.size, version_.modification_time),
         derive_legacy_file_id(node_name, file_.name, version_.size, version_.modification_time, content_hash)};
+    std::ranges::copy(file_.earlier_file_ids, std::back_inserter(file_ids));
     std::optional<SentVersion> sent = file_.sent_version;
     if (sent) file_ids.insert(file_ids.begin(), sent->file_id);
     for (const std::string& file_id : file_ids) {

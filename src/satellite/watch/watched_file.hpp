@@ -47,6 +47,8 @@ struct WatchedFile {
   std::vector<ChecksumLine> listed_files;  ///< For a checksum marker.
   /// What was accepted with the file's version key. A submission sets it to what it has submitted.
   std::optional<SentVersion> sent_version;
+  /// Of earlier copies for the same checksum marker. A producer that retries its copy can give it another timestamp.
+  std::vector<std::string> earlier_file_ids;
   bool is_lost = false;  ///< The spool may have lost sent_version before its receipt.
   /// A submission sets it, so that a retry after a refusal need not read the file.
   std::optional<Digest> content_hash;
