@@ -44,7 +44,7 @@ showed what that costs: `chmod -R` renews a stale marker, and so does a backward
 comparison of timestamps stays, as a safeguard that can only hold a file back. The order by events, within a clock tick, is gone. Two things got worse:
 
 - A marker that was written before its files and then only renamed waits, with an alert. On the disk, it equals a stale marker after `chmod`.
-- A stale marker covers a write in place whose producer then backdates the file. The earlier rule caught that by the change time, and needed events to let a `chmod` pass.
+- A stale marker covers a write to an unsent file whose producer then backdates it. The earlier rule caught that by the change time, and needed events to let a `chmod` pass.
 
 ### Checksum markers
 
@@ -93,13 +93,34 @@ the records, file IDs, status, `fleet send-watched` and the submission, which de
 | Its seven tests of a directory's rename, `test_rename_does_not_cover_a_write_whose_event_was_dropped`, `test_rename_does_not_cover_a_later_file_of_that_name` | A write voids an observed rename | The mode is gone |
 | Its last two tests | A directory is no marker; a slash in `ignore` | Moved to `test_watch_declarations.py` |
 | `test_partial_file_of_rsync_waits` | The time 0 waits; a marker overrules that | `test_partial_file_of_rsync_with_times_waits`, with real rsync, in three modes. A marker no longer overrules it |
-| `test_old_marker_does_not_cover_a_later_write[backdated_write]`, `test_marker_covers_only_earlier_backdated_files` (FAT) | A stale marker covers no backdated file | **Weaker.** Expected failures `test_marker_that_its_producer_has_left_covers_no_backdated_write` and `test_marker_does_not_cover_a_later_backdated_write`. `test_old_marker_does_not_cover_new_contents` for checksums |
+| `test_old_marker_does_not_cover_a_later_write[backdated_write]`, `test_marker_covers_only_earlier_backdated_files` (FAT) | A stale marker covers no backdated file | The first is `test_marker_that_its_producer_has_left_covers_no_backdated_write`. The second is **weaker:** the expected failure `test_marker_does_not_cover_a_later_backdated_write`. `test_old_marker_does_not_cover_new_contents` for checksums |
 | `test_new_marker_counts_after_its_rename_and_through_a_change_of_mode` | Both count while the node runs | The second is `test_marker_counts_through_a_change_of_mode`, now also while the node is down. The first is **reversed:** `test_marker_that_was_written_before_its_file_is_reported` |
 | `test_file_of_1980_is_sent_from_a_volume_that_stores_earlier_times` | The volume's type decides | **Reversed:** `test_file_with_the_earliest_time_of_fat_waits` on any volume |
 | The three `test_default_watch_*` of `test_unfinished_files.py` | `observed` keeps a closed or touched file | `test_watch_without_a_mode_takes_only_checksum_markers_and_has_a_fault` |
 | `test_watch_without_a_lease_needs_a_declaration_of_the_producer` | Without a lease, `close` also takes an observed rename | That part is gone. It rejects every such file, and names the remedy |
 | `test_rewrite_that_changes_no_timestamp_is_noticed`, `test_rename_outlasts_a_new_mount`, `test_delayed_files_are_listed_and_keep_their_renames_through_a_restart` | `observed` holds a rewritten file | They run with `rename`, which sends it |
 | Other tests that used `observed` | Unchanged | They run with `rename` or `marker` |
+
+## What a review found
+
+Real `rsync` and `tar` copied 20 files of 600 kB and their marker, and were interrupted up to three times. No file was partial or lost.
+
+| Finding | Change |
+| --- | --- |
+| `rsync -r` and `cp -r` give each repeated copy a new time, and so a new ID. The 21 files were released 50 times with `move`, and 43 times without | The marker's record has the ID that was accepted, and the next copy prefers it: 21 releases |
+| A stale `.done` covered a backdated rewrite of a file that was already sent | That needs no event. The watch records which marker has covered each kept file, and that marker covers no second version |
+| A listed name could have 32 MB, so the limit of lines did not limit memory | A marker with a name above the limit of file names is rejected |
+| A marker with CR line ends, or a space after a name, waited without a visible cause | CR ends a line, and the reason quotes the name |
+
+With 100,000 files in ten directories, on a machine with other load (one run each):
+
+| State | CPU seconds until steady | Steady CPU | Peak memory |
+| --- | --- | --- | --- |
+| No marker lists them | 2.2 | Below 1% | 33 MB |
+| Listed, and not yet there | 1.9 | 0 | 50 MB |
+| Listed, and the spool is full | 7.5 | 8% of a core | 95 MB |
+
+A killed 0.3.0 had renamed, marked, closed, ignored and settling files. After the upgrade, no mode sent one twice, with or without `move`.
 
 ## What remains
 
@@ -111,3 +132,6 @@ the records, file IDs, status, `fleet send-watched` and the submission, which de
 4. **Memory.** A keeping watch holds the lines of all its markers, up to a million. It could drop those of a marker whose files are all sent.
 5. A producer that writes in place under a name that it has renamed before gets a partial file sent with `rename`, as in 0.3.0. Only `observed` had noticed that.
 6. `crossflow status` counts a blocked file as "rejected" in its summary line, as it did before.
+7. The record of an accepted ID is written after the acceptance. If the node crashes between the two, a repeated copy without timestamps is a new file.
+8. From the code, not reproduced: if the node crashes between a marker's removal and that of its records, an equal marker does not wait for its files. If they
+   arrive after it, they stay on the disk as unlisted, until the marker is copied again. The marker's own file ID in each record would end that.

@@ -79,6 +79,7 @@ def test_retry_of_an_interrupted_copy_without_times_sends_each_file_once(fleet, 
     (original / "SHA256SUMS").write_text(f"{HASH}  first\n{HASH}  second\n")
     (original / "first").write_text("pixels")
     (original / "second").write_text("pix")
+    os.utime(original / "first", (1000, 1000))  # Otherwise rsync can skip it.
     subprocess.run([*command, original, directory], check=True)
     copy_time = time.time()
     assert list_names(source, directory) == ["pass/first"]
@@ -89,6 +90,15 @@ def test_retry_of_an_interrupted_copy_without_times_sends_each_file_once(fleet, 
     subprocess.run([*command, original, directory], check=True)
     assert list_names(source, directory) == ["pass/SHA256SUMS", "pass/first", "pass/second"]
     assert os.listdir(directory) == ([] if removes_files else ["pass"])
+
+
+def test_marker_can_have_carriage_returns_and_its_reason_shows_a_trailing_space(fleet):
+    source, directory = start_watch(fleet, "checksum")
+    for name in "first", "second", "third":
+        (directory / name).write_text("pixels")
+    (directory / "SHA256SUMS").write_text(f"{HASH}  first\r{HASH}  second\r{HASH}  third \r")
+    assert list_names(source, directory) == ["first", "second"]
+    assert wait_for_entries(source, "waiting", ["SHA256SUMS", "third"])["SHA256SUMS"] == 'it waits for "third "'
 
 
 def test_marker_with_an_oversized_name_is_rejected(fleet):

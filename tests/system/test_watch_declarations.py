@@ -262,7 +262,6 @@ def test_every_removal_is_logged_with_its_reason(fleet):
     assert event["path"] == str(directory / "pass") and "pass is finished" in event["reason"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no timestamp shows when a backdated file was written")
 def test_marker_that_its_producer_has_left_covers_no_backdated_write(fleet):
     source, directory = start_watch(fleet, "marker")
     (directory / "scene").write_bytes(bytes(10))
@@ -272,3 +271,8 @@ def test_marker_that_its_producer_has_left_covers_no_backdated_write(fleet):
         writer.write(bytes(3))
         os.utime(directory / "scene", (1000, 1000))
     assert list_sizes(source, directory) == [10]
+    source.stop()
+    source.start()
+    assert "earlier version" in wait_for_entries(source, "waiting", ["scene"])["scene"]
+    (directory / "scene.done").touch()
+    assert list_sizes(source, directory) == [3, 10]

@@ -53,11 +53,12 @@ Result<std::vector<ChecksumLine>> parse_checksum_lines(std::string_view text) {
     return make_error(ErrorCode::InvalidArgument, "its encoding is UTF-16; expected UTF-8");
   std::vector<ChecksumLine> lines;
   for (std::size_t line_number = 1; !text.empty(); ++line_number) {
-    std::string_view line = text.substr(0, text.find('\n'));
+    std::string_view line = text.substr(0, text.find_first_of("\r\n"));
     const bool has_line_end = line.size() < text.size();
-    text.remove_prefix(line.size() + (has_line_end ? 1 : 0));
+    text.remove_prefix(line.size());
+    remove_prefix(text, "\r");
+    remove_prefix(text, "\n");
     remove_prefix(line, "\xEF\xBB\xBF");  // `cat` can put a byte order mark on any line.
-    if (line.ends_with('\r')) line.remove_suffix(1);
     line.remove_prefix(std::min(line.find_first_not_of(" \t"), line.size()));
     if (line.empty() || line.starts_with('#')) continue;
     std::optional<ChecksumLine> parsed = parse_line(line);

@@ -42,14 +42,15 @@ std::optional<WriteTimes> read_write_times(const WatchSettings& settings, const 
 
 /// Returns the outermost marker of the file or its directories. The producer must remove a marker before it writes
 /// again. As a safeguard, the marker does not count if the timestamps show that it has not.
-tl::expected<std::string, DeferralCause> find_covering_marker(const WatchSettings& settings, FingerprintIndex& records,
-                                                              const std::string& name) {
+tl::expected<CompletionStatement, DeferralCause> find_covering_marker(const WatchSettings& settings,
+                                                                      FingerprintIndex& records,
+                                                                      const std::string& name) {
   constexpr Duration kMaxClockSkew = 1s;  // Of a file server.
   const Duration future_time = WallTime::clock::now().time_since_epoch() + kMaxClockSkew;
   std::vector<std::string> marker_names = {settings.marker};
   for (std::string target = name; !target.empty(); target.resize(get_parent_name(target).size()))
     marker_names.insert(marker_names.end(), {target + settings.marker, target + '/' + settings.marker});
-  tl::expected<std::string, DeferralCause> result = make_wait(
+  tl::expected<CompletionStatement, DeferralCause> result = make_wait(
       EntryState::Waiting, fmt::format("no marker {} has been created since its last write", settings.marker));
   const std::optional<WriteTimes> file = read_write_times(settings, name);
   for (const std::string& marker_name : marker_names) {
@@ -61,7 +62,8 @@ tl::expected<std::string, DeferralCause> find_covering_marker(const WatchSetting
     if (marker->latest > future_time) log_index_error(records.add_fingerprint(step_key));
     const bool has_same_clock = records.mark_fingerprint(step_key) == nullptr || file->latest > future_time;
     if (has_same_clock && marker->earliest >= file->earliest) {
-      result = marker_name;
+      const Duration time = result ? std::max(result->marker_time, marker->earliest) : marker->earliest;
+      result = CompletionStatement{"it has the marker " + marker_name, {}, marker_name, time};
     } else if (!result && marker->latest >= std::min(file->modification_time, file->latest)) {
       result = make_wait(EntryState::Blocked, marker_name +
                                                   " may precede its last write; touch that marker, or run "
@@ -97,9 +99,9 @@ tl::expected<CompletionStatement, DeferralCause> find_producer_statement(const W
                      "touch it, or run 'crossflow fleet send-watched'");
   }
   if (settings.completion == CompletionMode::Marker) {
-    const auto marker_name = find_covering_marker(settings, records, name);
-    if (!marker_name && !is_marker) return tl::make_unexpected(marker_name.error());
-    if (marker_name) statement = {"it has the marker " + *marker_name, {}, *marker_name};
+    auto covering = find_covering_marker(settings, records, name);
+    if (!is_marker) return covering;
+    if (covering) statement = *covering;
   }
   if (is_marker) {
     statement.reason = "it is a marker, and none of its files is pending";

@@ -16,10 +16,9 @@ struct WatchRecords {
   bool is_declared(const std::string& name, const struct stat& status) {
     return declarations.mark_fingerprint(compute_fingerprint(name, status)) != nullptr;
   }
-  tl::expected<CompletionStatement, DeferralCause> find_statement(const std::string& name, const struct stat& status) {
-    if (is_declared(name, status)) return CompletionStatement{"it was declared finished"};
-    return find_producer_statement(settings, checksums, declarations, name, status);
-  }
+  tl::expected<CompletionStatement, DeferralCause> find_statement(const std::string& name, const struct stat& status);
+  /// A marker states that one version of a kept file is finished. After this call, it covers no other version.
+  void record_marker_use(const WatchedFile& file);
   /// Returns nullptr unless this version has been read.
   ChecksumMarker* find_checksum_marker(const std::string& name, const struct stat& status);
 
@@ -27,6 +26,7 @@ struct WatchRecords {
   SentFiles sent_files;
   PendingReceipts receipts;
   FingerprintIndex declarations;  ///< Of `fleet send-watched`. Also has the markers that have been ahead of the clock.
+  FingerprintIndex marker_times;  ///< From the name of each kept file to the marker_time with which it was sent.
   ChecksumMarkers checksums;
   std::set<std::string> damaged_names;  ///< Of the transfers whose spooled copy an original could replace.
 };

@@ -103,7 +103,10 @@ class WatchSession {
     std::ignore = records_.declarations.write_missing_entries();
     records_.checksums.erase_absent_markers("");
     if (scan_entry("")) {
-      if (records_.sent_files.sweep_files()) records_.receipts.sweep_files();
+      if (records_.sent_files.sweep_files()) {
+        records_.receipts.sweep_files();
+        log_index_error(records_.marker_times.sweep_fingerprints());
+      }
       log_index_error(records_.declarations.sweep_fingerprints());
     }
     for (const std::string& name : status_.list_names()) {
@@ -248,7 +251,7 @@ class WatchSession {
               records_.is_declared(name, *status) ? nullptr : find_awaited_file(*marker)) {
         if (pending_.contains(awaited->name)) return erase_entry(entry);  // Its end adds the marker again.
         if (!file->sent_version || settings_.removes_files)
-          return defer_entry(entry, {EntryState::Blocked, fmt::format("it waits for {}", awaited->name)});
+          return defer_entry(entry, {EntryState::Blocked, fmt::format("it waits for {:?}", awaited->name)});
         file->statement.reset();  // Only its attributes may have changed since it was sent.
       }
       std::string_view ancestor = *target;
@@ -370,6 +373,7 @@ class WatchSession {
     } else if (file.sent_version) {
       if (outcome != WatchOutcome::Skipped) records_.receipts.add_file(file.sent_version->file_id);
       records_.sent_files.add_file(name, file.status, *file.sent_version);
+      records_.record_marker_use(file);
     }
     records_.checksums.erase_records(name, file.listed_files);
     // A blocked file can have held its marker back.

@@ -32,6 +32,7 @@ struct CompletionStatement {
   std::string reason;                      ///< The log of the file's removal has it.
   std::vector<Digest> hashes;              ///< Unless empty, the contents must have one of these.
   std::optional<std::string> marker_name;  ///< Of the marker without checksums that covers the file.
+  Duration marker_time{};                  ///< When the newest such marker was written.
 };
 
 struct WatchedFile {
