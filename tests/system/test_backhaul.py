@@ -9,6 +9,7 @@ from select import select
 
 import pytest
 from local_fleet import LAST_RELEASE_BINARY, TENANT, link_nodes, run_crossflow, wait_until
+from unix_users import needs_mounts
 
 DISCOVERY = b"\x20XFLW" + (1500).to_bytes(2, "little") + (1500 ^ 0xFFFF).to_bytes(2, "little")
 
@@ -204,3 +205,44 @@ def test_inventory_with_seeds_changes_no_station_for_a_new_ground_node(fleet):
             changes = run_crossflow("inventory", "generate", path, "--output", output).stdout
     assert changes == f"{output}/ground-2.toml: new; start the node\n"
     assert "127.0.0.3:7400" in (output / "station-1.toml").read_text()
+
+
+def test_files_avoid_a_region_that_has_lost_the_store(fleet):
+    source = fleet.add_chain(relay_count=1)
+    station, ground = fleet.add_node("east-station", "station"), fleet.add_node("east", "ground")
+    link_nodes(source, station, 200)
+    link_nodes(station, ground, 200)
+    ground.settings["store"] = {"locations": [mount := fleet.directory / "east-store"]}
+    mount.symlink_to(fleet.store_directory)
+    fleet.start_nodes()
+    send_files(fleet, source, "before", 1, 1000)
+    wait_until(lambda: source.get_report()["hop_distance"] == 1)
+    mount.unlink()
+    wait_until(lambda: source.get_report()["hop_distance"] == 2)
+    send_files(fleet, source, "after", 4, 1_000_000)
+    mount.symlink_to(fleet.store_directory)
+    wait_until(lambda: source.get_report()["hop_distance"] == 1)
+
+
+@needs_mounts
+@pytest.mark.parametrize("is_dialed", [True, False])
+def test_station_follows_the_host_name_of_a_ground_node(fleet, is_dialed):
+    ground, station = fleet.add_node("ground", "ground"), fleet.add_node("station", "station")
+    source = add_source(fleet, station)
+    port = split_address(ground.settings["listen"])[1]
+    name = f"ground.invalid:{port}"
+    if is_dialed:
+        station.settings["backhaul"] = {"seeds": [name], "rate_mbps": 100}
+        ground.settings["backhaul"] = {"seeds": [], "rate_mbps": 100, "advertise": name}
+    else:
+        link_nodes(station, ground, 100)
+        station.settings["ports"][-1]["peer"] = name
+    (fleet.directory / "nsswitch.conf").write_text("hosts: files\n")  # No query leaves the machine.
+    script = 'for name in nsswitch.conf hosts; do mount --bind "$0/$name" "/etc/$name"; done; exec "$@"'
+    station.command_prefix = ground.command_prefix = ["unshare", "--mount", "sh", "-ec", script, str(fleet.directory)]
+    for host in "127.0.9.1", "127.0.9.2":
+        (fleet.directory / "hosts").write_text(f"{host} ground.invalid\n")
+        ground.settings["listen"] = f"{host}:{port}"
+        fleet.start_nodes()
+        send_files(fleet, source, host, 1, 1000)
+        assert ground.stop() == 0

@@ -14,7 +14,7 @@ constexpr std::uint32_t to_wire_microseconds(TimePoint time) {
 }
 
 /// A pair is two consecutive packets that were sent back to back. Its time is negative if they arrive in reverse, so
-/// the jitter of all but the first and last packet of a burst cancels (journal/capacity-estimation.md).
+/// the jitter of all but the first and last packet of a burst cancels (journal/backhaul.md).
 class ArrivalRecorder {
  public:
   /// Call once for each distinct, authentic packet.
