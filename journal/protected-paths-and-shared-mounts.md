@@ -25,6 +25,9 @@ restarted for an unused one. Without the namespace, neither state exists. Users 
 An existing drop-in with `ReadWritePaths=` would bring the namespace back without the monitors. So the package has a later drop-in that clears the list.
 `MountTable`, on libmount, replaces three parsers of `mountinfo`.
 
+`systemd-analyze verify` (252) accepts both units, and `security --offline` rates the node's 3.3 and the delivery's 3.6, both "OK".
+Both packages depend on libmount, and only the full one on libpq.
+
 ## Removed and changed tests
 
 | Test | Promise | Now |

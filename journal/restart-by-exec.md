@@ -22,6 +22,8 @@ and so the log of a failed trial. They now pass through the same `memfd`, 2 MB a
 links have stopped, so the satellite would leave the mesh with no way back. A deadline on each job would refuse a change during the hash of any large file.
 Only the parent process of the last option would remove this check, and the known issue that a hung volume blocks a rollback.
 
+A review compared a node before and after two restarts: the same ten descriptors, and the same blocked and ignored signals.
+
 ## Changed tests
 
 `test_change_is_rolled_back_if_a_thread_blocks_the_restart` promised that the satellite returns. It is now `test_change_succeeds_although_a_thread_blocks_the_restart`.

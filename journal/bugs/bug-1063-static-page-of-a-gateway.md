@@ -20,3 +20,5 @@ Once a server has sent that header, every reply needs it. Always requiring it wo
 released nothing. Each reply is now judged by itself, and an ETag that is the content's MD5 is a third proof, which saves the list. A false 204 to a DELETE can
 only skip a removal. `rclone serve s3` also omits `IsTruncated` from a list of parts. With three files of 0 to 20 MB, eda05ab and 0.4.0 deliver 3 of 3 to both
 real servers, and a541ae8 none on SeaweedFS and 2 to rclone.
+
+The MD5 counts only for a write. The first revision also accepted it for a read, but a static page can have its own MD5 as its ETag.

@@ -94,14 +94,14 @@ std::string remove_quotes(std::string entity_tag) {
   return entity_tag;
 }
 
-/// Returns whether the ETag of `reply` is the MD5 of the object that was written or read, which no static page has.
+/// Returns whether the ETag of `reply` is the MD5 of the object that was written. That of a read proves
+/// nothing, because a static page can have its own MD5 as its ETag.
 bool has_content_entity_tag(const S3Request& request, const CurlResponse& reply) {
+  if (request.method != "PUT") return false;
   Md5 md5;
   for (const ByteView piece : request.body) md5.update(piece);
-  if (request.method != "PUT") md5.update(as_byte_view(reply.body));
   const Result<Bytes> digest = parse_hex(remove_quotes(reply.entity_tag));
-  return request.method != "HEAD" && digest && digest->size() == kMd5Bytes &&
-         encode_digest(*digest) == md5.finish_as_base64();
+  return digest && digest->size() == kMd5Bytes && encode_digest(*digest) == md5.finish_as_base64();
 }
 
 /// Returns whether the first object of `list` has `key` and `entity_tag`.

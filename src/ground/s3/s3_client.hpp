@@ -56,8 +56,9 @@ class S3Client {
   /// error.
   Error fetch_absence_error(const std::string& key, const AwsCredentials& credentials);
   /// Returns those `request_indices` whose 2xx reply a gateway may have sent in place of the server. Its static page
-  /// has an ETag too, so a reply about an object needs x-amz-request-id, the content's MD5 as its ETag, or a list that
-  /// confirms its key and ETag. Each reply is judged by itself, because some servers send the header only at times.
+  /// has an ETag too, so a reply about an object needs x-amz-request-id, the sent body's MD5 as its ETag, or a list
+  /// that confirms its key and ETag. Each reply is judged by itself, because some servers send the header only at
+  /// times.
   std::set<std::size_t> find_unconfirmed_replies(std::span<const S3Request> requests,
                                                  std::span<const std::size_t> request_indices,
                                                  std::span<const Result<CurlResponse>> replies,

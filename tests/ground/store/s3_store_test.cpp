@@ -362,7 +362,7 @@ TEST_F(S3StoreTest, ServerWithRequestIdsOnOnlySomeRepliesIsUsable) {
   expect_delivery();
 }
 
-TEST_F(S3StoreTest, EntityTagThatIsTheMd5OfTheContentNeedsNoList) {
+TEST_F(S3StoreTest, OnlyAWriteNeedsNoListIfItsEntityTagIsTheMd5OfTheContent) {
   server.set_interceptor([](Request& request, const auto& /*execute*/) {
     if (request.operation == "ListObjects") return MockS3Server::make_failure(501, "NotImplemented");
     return Response{.body = request.key.ends_with("intact") ? "abc" : "page",
@@ -374,7 +374,7 @@ TEST_F(S3StoreTest, EntityTagThatIsTheMd5OfTheContentNeedsNoList) {
     const std::array body{as_byte_view(content)};
     return client.send_request({.method = "PUT", .key = "key", .body = body});
   };
-  EXPECT_TRUE(client.send_request({"GET", "intact"}));
+  EXPECT_THAT(describe_result(client.send_request({"GET", "intact"})), StartsWith("unavailable"));
   EXPECT_TRUE(send_put("abc"));
   EXPECT_THAT(describe_result(client.send_request({"GET", "other"})), StartsWith("unavailable"));
   EXPECT_THAT(describe_result(send_put("abd")), StartsWith("unavailable"));
