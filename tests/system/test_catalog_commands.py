@@ -13,7 +13,7 @@ from contextlib import ExitStack, closing, contextmanager
 
 import pytest
 import yaml
-from local_fleet import BINARY, REPOSITORY, TENANT, run_crossflow, wait_until
+from local_fleet import BINARY, REPOSITORY, TENANT, create_fleet, run_crossflow, wait_until
 from minio_server import BUCKET, MINIO_PROGRAM, MinioServer
 from postgres_server import PostgresServer
 from test_store_access import USER_ID, grant_access
@@ -191,6 +191,35 @@ def test_restore_of_a_backup_repeats_later_deliveries_and_omits_nothing(site, we
     assert sorted(site.run_releases(*deliver)) == ["after", "new"]
     assert read_tree(site.inbox) == {name: name for name in ("before", "after", "new")}
     assert (len(webhook.events), len({event["id"] for event in webhook.events})) == (4, 3)
+
+
+def test_delivery_removes_nothing_from_the_store_of_another_catalog(site):
+    site.send_file("scene")
+    with create_fleet(catalog="sqlite") as other_fleet:
+        other_site = TenantFixture(other_fleet)
+        other_site.send_file("scene")
+        run_crossflow("releases", "deliver", "--tenant", TENANT, "--to", "inbox", "--remove-after", "0s",
+                      "--store", "store", "--store", other_fleet.store_directory, cwd=site.directory)
+        assert read_tree(other_fleet.store_directory / TENANT) == {"scene/scene": "scene"}
+    assert read_tree(site.directory / "store" / TENANT) == {}
+
+
+@pytest.mark.xfail(strict=True, reason="no journal records a withdrawal")
+def test_restore_of_the_catalog_undoes_no_withdrawal(fleet):
+    with PostgresServer() as server:
+        fleet.catalog = server.uri
+        site = TenantFixture(fleet)
+        wait_until(lambda: site.ground.send_request("GET", "/v1/fleet/command-targets").json.get("nodes"))
+        site.source.stop()
+        run_crossflow("fleet", "logs", "--no-wait", "source", "--socket", site.ground.socket_path, cwd=site.directory)
+        [command] = site.ground.send_request("GET", "/v1/fleet/commands").json["commands"]
+        server.run_program("pg_dump", "--format=custom", "--file=catalog.dump", server.uri)
+        assert site.ground.send_request("POST", f"/v1/fleet/commands/{command['id']}/withdraw").status == 200
+        site.ground.stop()
+        server.run_program("pg_restore", "--clean", "--single-transaction", "--dbname", server.uri, "catalog.dump")
+        site.ground.start()
+        wait_until(lambda: site.ground.send_request("GET", f"/v1/fleet/commands/{command['id']}").status == 200)
+        assert site.ground.send_request("GET", f"/v1/fleet/commands/{command['id']}").json["state"] == "withdrawn"
 
 
 def test_commands_policy_and_entitlements_outlast_the_state_of_the_ground_node(site):

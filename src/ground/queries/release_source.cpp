@@ -37,7 +37,7 @@ class CatalogSource final : public ReleaseSource {
   const std::unique_ptr<OpenCatalog> catalog_;
 };
 
-/// Adds what the record .crossflow/catalog of `store` says. Only the operator can read it.
+/// Adds what the record .crossflow/catalog of `store` says.
 Result<> add_store(BlobStore& store, CatalogAddress& address) {
   ASSIGN_OR_RETURN(const auto record, store.read_record("catalog"));
   std::string_view text = record ? *record : std::string_view();
@@ -46,13 +46,14 @@ Result<> add_store(BlobStore& store, CatalogAddress& address) {
     return make_error(ErrorCode::InvalidArgument, "{}/{}/catalog is absent or damaged; name the catalog with --catalog",
                       store.get_location(), kStoreStateDirectory);
   }
+  std::string location(take_field(text, '\n'));
+  if (!is_postgres_uri(location)) location = std::filesystem::path(store.get_location()) / location;
+  if (!address.location) address.location = location;
+  // The store of another catalog must not stand in for this one's, because a delivery removes files from it.
   std::error_code error;
+  if (location != address.location && !std::filesystem::equivalent(location, *address.location, error)) return {};
   address.store_locations[store_id] =
       store.is_remote() ? store.get_location() : std::filesystem::absolute(store.get_location(), error).string();
-  const std::string location(take_field(text, '\n'));
-  if (!address.location)
-    address.location =
-        is_postgres_uri(location) ? location : (std::filesystem::path(store.get_location()) / location).string();
   return {};
 }
 

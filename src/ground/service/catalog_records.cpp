@@ -1,3 +1,6 @@
+#include <atomic>
+#include <thread>
+
 #include "base/crypto/credentials.hpp"
 #include "ground/queries/release_api.hpp"
 #include "ground/queries/usage_query.hpp"
@@ -9,6 +12,7 @@ namespace {
 
 /// A release matters to a revocation only if it is dated later than that, so it is among its tenant's latest.
 constexpr std::size_t kLatestReleaseCount = 10'000;
+constexpr Duration kOpeningTimeout = 2s;
 
 class CatalogGroundRecords final : public GroundRecords {
  public:
@@ -18,6 +22,12 @@ class CatalogGroundRecords final : public GroundRecords {
   }
 
   Result<> access_records(const RecordAccessor& access) override {
+    // The API answers before the node has opened its catalog, which must not refuse a command.
+    while (!has_opened_ && TimePoint::clock::now() < opening_deadline_) {
+      const auto probe = [](RecordStore& records) { return records.has_entry("").map([](bool) {}); };
+      if (access_catalog_records(*catalog_->database, probe)) has_opened_ = true;
+      if (!has_opened_) std::this_thread::sleep_for(20ms);
+    }
     return access_catalog_records(*catalog_->database, access);
   }
 
@@ -84,6 +94,8 @@ class CatalogGroundRecords final : public GroundRecords {
 
   const std::shared_ptr<OpenCatalog> catalog_ = std::make_shared<OpenCatalog>();
   CatalogMaintenance maintenance_;
+  const TimePoint opening_deadline_ = TimePoint::clock::now() + kOpeningTimeout;
+  std::atomic<bool> has_opened_ = false;
 };
 
 }  // namespace

@@ -1,0 +1,113 @@
+# SQL drivers, queries and delivery on the catalog
+
+## The problem
+
+At a541ae8, everything that read the ledger was built from files in the store.
+
+- Delivery from S3 took 22 to 41 requests a file, and moved 10 to 17 files a second at 30 ms. It finished each page before the next, so one large file held up its tenant.
+- No listing could filter. A year of releases, piped through `grep`, extrapolated to hours.
+- Cursors, gaps, sorters, compaction and the order of four records for each delivery took most of `src/ground/releases`, and about twenty known issues.
+
+This entry covers the drivers and everything that reads the catalog. All times were measured on 32 cores that other programs kept at a load of 25 to 65.
+
+## The drivers
+
+A design study compared a log in the store (each node must index 1.8 billion IDs, and needs a leader), etcd (about 8 GB, where five years need 800) and SQL. Its
+prototype committed 12,000 to 17,000 releases a second on SQLite, and 6,000 to 12,000 on PostgreSQL. I kept its interface: a transaction is a complete list of statements
+under one lock, sent as one message. What changed:
+
+| The prototype | Now | Why |
+| --- | --- | --- |
+| Every error was an unknown outcome | Only a failed commit or a lost connection is | A refused assertion is the normal result of a race |
+| `flock`, converted from exclusive to shared | An open file description lock, and the inode in the incarnation | The conversion of `flock` is not atomic. A replaced file kept its incarnation while any process held the lock |
+| A removed SQLite file was written on | Each transaction checks the path before and after | Such commits are lost without any error |
+| No timeout | After 0.5 s of silence, all servers are asked who the primary is | A fixed timeout of 3 s would also abort slow queries. The wait ends only if another server has taken over, or after 30 s |
+| libpq chose the first writable server | The highest timeline wins, and the search repeats every 10 s | My first version searched only on silence. A delivery then stayed for good on a former primary that still answered |
+
+The study reached 10,800 instead of 2,200 releases a second with a standby 20 ms away by waiting for it outside the lock. I did not adopt that: a ground node could
+then read and send a command that a failover loses.
+
+## Filters
+
+| Option | Cost | Verdict |
+| --- | --- | --- |
+| Indexes on `files`, written with each release | One more random page for each attribute, in the transaction that gives receipts | Not built |
+| A Bloom filter for each block of 1,024 releases | Cheap to write. But one satellite of 600 is in nearly every block, so a page reads 600,000 rows | Not built |
+| An inverted index that follows the log in batches, and a scan of the rest | 29,000 to 45,000 releases a second on SQLite, and 16,000 on PostgreSQL | Chosen |
+
+A term hashes the tenant with one attribute, so a small tenant never reads a large one's entries. A page merges one stream for each tenant. The same batch updates the
+totals of `usage` by hour and day. Nothing depends on the index being current, and emptying its tables rebuilds it.
+
+For several terms, I first intersected blocks of each term's entries, and skipped ahead by the sparsest. That still reads nearly all entries of a common term, so its time grew with
+the catalog. Now each term's block probes the other terms, and the block that reaches furthest counts.
+
+`storage_benchmarks --benchmark_filter=query_catalog` gives, in milliseconds for a page of 1,000, one run each. "Evicted" drops the file from the page cache first; the disk is virtual.
+
+| Query | SQLite, 8 million, evicted | The same, cached | SQLite, 30 million, in memory | PostgreSQL, 3 million, cached |
+| --- | --- | --- | --- | --- |
+| A month | 18 | 10 | 11 | 42 |
+| One satellite | 147 | 19 | 19 | 42 |
+| One product | 23 | 4 | 4 | 4 |
+| Tenant, satellite and band, by intersection | 922 | 179 | 534 | 188 |
+| The same, by probes | 303 | 18 | Not run | 26 |
+| `usage` of a month; of a year | 102; 637 | 19; 93 | 24; 355 | 39; 243 |
+
+A release with three terms takes 590 bytes. Thirty million with capped memory were not run, and the catalogs had no entitlements.
+
+## Delivery
+
+One row has a file's state, and each update compares the previous one. Concurrent updates share a transaction. The rows live beside the releases, so a restore takes
+both back together, and the delivery's position needs no epoch. Each store, size class and kind of work has its own lane of threads.
+
+**Once, or at least once?** A review proposed a plain copy to a fixed name, which a crash can repeat. For a directory, I kept the staged copy whose rename leaves a whiteout, because
+it costs only local calls: a test crashes before and after every write to the catalog, with a tenant that takes files, and each arrives once. For a bucket, that proof is a multipart upload, with three
+requests and a second probe of the path. Objects up to 16 MiB now take one conditional PUT. If the process dies before it records that, and the tenant takes the object
+meanwhile, it arrives again. The old design asked an operator in such cases; three of its expected failures now pass, and so does the one about a hung removal.
+
+`benchmarks/releases/measure_delivery.py`, with MinIO at 30 ms and every file compared:
+
+| Files of 5 kB, from S3 to a bucket | Requests a file | Files a second | CPU a file |
+| --- | --- | --- | --- |
+| a541ae8, 400 files in a subdirectory | 41 | 10 | 12 ms |
+| Rows, lanes of 256 threads and one PUT; 10,000 files | 5.3 | 864 | 1.8 ms |
+| No HEAD of the source (1.0 fewer), and one shared probe of a directory (0.3 fewer) | 4.0 | 1,026 and 1,117 | 1.6 ms |
+| The same on PostgreSQL | 4.0 | 1,277 | 1.3 ms |
+
+Four requests in series allow 256 threads 2,100 files a second; I did not profile the rest. Two of the four check that the name is free and hides no other object.
+Between directories, the rate rose from 248 to 980 files a second. One large object rose from 0.25 to 2.2 Gbit/s, which is what six connections of 90 MB/s allow if each
+reads and then writes. Beside a file of 1 GB, the slowest small file took 0.1 s.
+
+## Commands, and tenants
+
+The logs of commands and policy needed only named records with an exclusive create, so they run unchanged on the table `documents`. That keeps their tested behavior, and also their limits
+and snapshots. A refused deletion now stores the IDs of the copy commands that it named, where the guard used to search its message. A refusal by an earlier version has none,
+so the operator is refused once more.
+
+A command finds the catalog through `.crossflow/catalog` of any store. Tenants get no SQL login. They ask a ground node's socket, or `releases serve` with a token. I first
+fell back to the default socket by itself, but that can belong to a satellite or another fleet, so the tenant names it.
+
+Two faults appeared only in the existing system tests: a grant missed the area in which small files start, and on PostgreSQL a node refused commands in its first moments.
+
+## What remains
+
+`CROSSFLOW_TEST_CATALOG=sqlite` (or `postgres`) runs the system tests on catalogs. Of 738 that concern stores and commands, 457 passed, 19 failed as expected and 262 failed, each with a limit of 35 s.
+I classified them by their failing line, and read only some:
+
+| Files `test_*.py` | Cause | Next step |
+| --- | --- | --- |
+| `upgrade*`, `delivery_upgrade`, `mixed_publication`, `legacy_packing`, `unsigned_store`, `queued_recovery`, `restore_after_upgrade`, `rolling_upgrade` | An earlier release uses the store, or the time limit | The migration; drop those about mixed ground nodes |
+| `delivery_recovery`, `delivery_directory`, `delivery_progress`, `delivery_safety`, `delivery_limits`, `tenant_delivery`, `releases`, `release_log_ends`, `retention_during_an_unmount`, `record_maintenance`, `live_backup` | They read or damage the old records, or expect a file's store from its ID | Port those about destinations; most others lose their subject |
+| `command_repetition`, `command_persistence`, `fleet_policy`, `telemetry`, `operations_problems`, `plan_of_silent_nodes` | They wait for a record in the store | Wait for the row of `documents` |
+| `store_access` | A tenant lists without a socket | Add `--socket`, and state that step in the changelog |
+| `bucket_restore`, `damaged_restored_object`, `late_restored_file`, `lost_object_that_returns`, `unresolved_releases`, `store_restore`, `store_identity`, `unmounted_*`, `ground_failover`, `configuration` | The release protocol treats restored, foreign or absent stores differently | Judge each; some looked like real faults |
+
+In order:
+
+1. Journal withdrawals. A restore of the catalog undoes them unnoticed, where the old store was refused until an adoption (`GroundRecords::record_event` does nothing for a catalog).
+2. The migration must import `deliveries/*.finished` (with `repetitions`), products, `delivery-starts`, mount records, `commands/*`, entitlements and old cursor files, which are refused now.
+3. Move `simulate-faults`' delivery trial and its six planted defects to `DeliveryScheduler`, which runs inline with `thread_count = 0`. Destinations there need `write_directly()`.
+4. Delete `ground/releases` (keep `store_access` and `hang_monitor`), `ledger_records.cpp`, `maintenance_scheduler`, `backend_records.cpp`, the ledger half of `Runner`, and the restore handling of `CommandLog`.
+   Then give commands a table of their own, which ends their limits of size.
+5. With two copies or a retired store, `CatalogReader::parse_release()` and the `store_id` of a queued delivery must follow the content.
+6. Small things. A second process that is killed after the first has finished leaves its hidden staged copy, which the old expiry removed. A kill between the start of a multipart upload and its record
+   leaves an empty upload. `--follow` exits if the catalog is down or not yet created at its start. A year of entitlements is parsed slot by slot. The backlog has no route. The ARM build has not linked libpq yet.
