@@ -68,7 +68,8 @@ class ChainNode final : public Node {
     const auto port = static_cast<PortIndex>(ports.size() - 1);
     while (position_ == kSource || !queue_.empty()) {
       const std::optional<EgressLink> link = ports.get_egress_link(port);
-      if (!link || link->ready_time > now || link->allowed_symbols < kMaxGenerationSymbols) break;
+      if (!link || link->ready_time > now || link->allowed_symbols - link->express_only_symbols < kMaxGenerationSymbols)
+        break;
       ports.send_batch(port, queue_.empty() ? make_batch(now) : take_queued_batch(now), now);
     }
     const std::uint64_t confirmed_count = forwarded_count_ - ports.get_status(port).unconfirmed_symbols -

@@ -8,7 +8,7 @@ void SymbolSlot::prepare_batch(std::size_t symbol_bytes, ReceivedBatch& batch) {
   const bool is_unchanged = std::exchange(filled_count_, 0) == 0 && !batch.pieces.empty();
   if (symbol_bytes > 0 && is_unchanged) return;
   batch.pieces.clear();
-  if (symbol_bytes == 0) return symbols_.clear();
+  if (symbol_bytes == 0) return;  // The symbols stay, because the next call may be for another socket.
   // The unused symbols go first, which keeps the order of allocation.
   std::erase_if(symbols_, [](const Symbol& symbol) { return !symbol; });
   const std::size_t count = ReceivedBatch::kBufferBytes / (Symbol::kHeadroomBytes + symbol_bytes) + 1;
@@ -17,7 +17,7 @@ void SymbolSlot::prepare_batch(std::size_t symbol_bytes, ReceivedBatch& batch) {
 }
 
 void SymbolSlot::finish_batch(ReceivedBatch& batch) {
-  if (symbols_.empty()) return;
+  if (batch.pieces.empty()) return;
   const std::size_t block_bytes = symbols_.front().get_block().size();
   batch.total_bytes = std::min(batch.total_bytes, ReceivedBatch::kBufferBytes);
   if (batch.datagram_bytes == block_bytes) {

@@ -10,7 +10,8 @@ namespace crossflow {
 /// lost symbol pins no others (journal/ciphertext-packets.md).
 class SymbolSlot {
  public:
-  /// Call it before each receive call. With `symbol_bytes` 0, `batch` uses its own buffer.
+  /// Call it before each receive call. With `symbol_bytes` 0, `batch` uses its own buffer. Any other value must not
+  /// vary.
   void prepare_batch(std::size_t symbol_bytes, ReceivedBatch& batch);
   /// Call it after the receive call. Moves the datagrams to the buffer of `batch` unless each starts a block.
   void finish_batch(ReceivedBatch& batch);
