@@ -25,7 +25,7 @@ Result<std::optional<std::string>> FileDelivery::deliver_file(DeliveryRow& deliv
   }
   if (Destination* const destination = targets_.destination) {
     ASSIGN_OR_RETURN(const bool is_copied, copy_file(delivery));
-    if (is_copied && delivery.copy.destination == destination->get_location())
+    if (is_copied && !delivery.copy.handle.empty() && delivery.copy.destination == destination->get_location())
       destination->remove_tombstone(delivery.copy.handle);
     destination->close_copies(get_copy_tag(record));
     if (!is_copied) return std::nullopt;
@@ -62,7 +62,9 @@ Result<bool> FileDelivery::copy_file(DeliveryRow& delivery) {
     std::unique_ptr<File> content;
     PathReservation path;
     if (delivery.state == DeliveryState::Waiting) {
-      ASSIGN_OR_RETURN(content, stores_.open_release(delivery.release));
+      auto opened = stores_.open_release(delivery.release);
+      if (!opened && opened.error().code == ErrorCode::NotFound) return adopt_earlier_copy(delivery, opened.error());
+      ASSIGN_OR_RETURN(content, std::move(opened));
       ASSIGN_OR_RETURN(path, paths_.select_path(*targets_.destination, delivery.release.record));
       ASSIGN_OR_RETURN(const bool is_staged, stage_copy(delivery, *path, *content));
       if (!is_staged) return false;
@@ -76,6 +78,17 @@ Result<bool> FileDelivery::copy_file(DeliveryRow& delivery) {
     if (result != true) return result;
   }
   return true;
+}
+
+Result<bool> FileDelivery::adopt_earlier_copy(DeliveryRow& delivery, const Error& absence) {
+  Destination& destination = *targets_.destination;
+  for (const std::string& path : list_candidate_paths(delivery.release.record)) {
+    ASSIGN_OR_RETURN(const bool has_copy, destination.has_content(path, *delivery.release.record.release));
+    if (!has_copy) continue;
+    RETURN_IF_ERROR(discard_copy(delivery.copy));
+    return table_.set_state(delivery, DeliveryState::Published, {destination.get_location(), path});
+  }
+  return make_error(ErrorCode::NotFound, "{}; if the tenant has had the file, use --abandon", absence.message);
 }
 
 Result<bool> FileDelivery::stage_copy(DeliveryRow& delivery, const std::string& path, File& content) {

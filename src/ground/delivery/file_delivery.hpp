@@ -37,6 +37,8 @@ class FileDelivery {
  private:
   // These return false if another process has changed the row.
   Result<bool> copy_file(DeliveryRow& delivery);
+  /// For a file that the store lacks. A restored catalog can have lost its delivery, which preceded its removal.
+  Result<bool> adopt_earlier_copy(DeliveryRow& delivery, const Error& absence);
   Result<bool> stage_copy(DeliveryRow& delivery, const std::string& path, File& content);
   /// Leaves the state Published, or Waiting if the copy is refused or gone. `content` is null for an earlier try's
   /// copy.

@@ -196,6 +196,20 @@ TEST_P(DeliverySchedulerTest, FailedFileStaysInTheBacklogUntilItIsAbandoned) {
   EXPECT_THAT(taken_contents, ElementsAre("damaged", "intact"));
 }
 
+TEST_P(DeliverySchedulerTest, RestoredCatalogFindsTheCopiesOfRemovedFiles) {
+  settings.content_retention = 0s;
+  for (const char* file_id : {"first", "second"}) add_file(file_id, "scene");
+  add_file("taken", "taken");
+  require_value(run_process(catalog.database));
+  std::filesystem::remove(inbox + "/taken");
+  catalog.run_write({{"DELETE FROM deliveries"}, {"DELETE FROM delivery_tenants"}});
+  require_value(run_process(catalog.database));
+  EXPECT_THAT(failures, ElementsAre("taken"));
+  EXPECT_EQ(read_backlog().file_count, 1);
+  take_files();
+  EXPECT_THAT(taken_contents, ElementsAre("first", "second"));
+}
+
 TEST_P(DeliverySchedulerTest, EmptyMountPointOfStoreSkipsNoRemoval) {
   add_file("scene", "scene");
   require_value(run_process(catalog.database));
