@@ -32,7 +32,7 @@ namespace crossflow {
 namespace {
 
 /// The most jobs that run for one delivery store, so a store that hangs cannot occupy the threads of another.
-constexpr std::size_t kWorkerCountPerStore = 100;
+constexpr std::size_t kWorkerCountPerStore = 200;
 constexpr std::size_t kOtherWorkerCount = 4;
 constexpr Duration kComponentCheckInterval = 1s;
 /// Telemetry includes this many of the errors of this period.
