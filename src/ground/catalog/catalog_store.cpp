@@ -245,7 +245,7 @@ Result<DeliveryStatus> CatalogStore::commit_file(const StagedFile& file, std::sp
                       segment_hashes.size(), release.size, file.get_segment_count(), file.size);
   }
   RETURN_IF_ERROR(guard_.acquire_state());
-  return commit_locks_.run_exclusively(file.key, [&]() -> Result<DeliveryStatus> {
+  return commit_locks_.run_exclusively(uploads_.make_lock_key(file.key), [&]() -> Result<DeliveryStatus> {
     const auto upload = uploads_.verify_upload(file, segment_hashes, release, now);
     Result<> result = upload.map([](const auto&) {});
     if (upload && *upload && (*upload)->verified_change_time) {

@@ -30,6 +30,12 @@ void StoreSelector::record_error(std::size_t store_index) {
   stores_[store_index].penalty_end_time = read_clock_() + kErrorPenalty;
 }
 
+void StoreSelector::set_stalled_stores(const StoreIndices& indices, Duration duration) {
+  const std::lock_guard lock(mutex_);
+  for (std::size_t index = 0; index < stores_.size(); ++index)
+    stores_[index].stall_end_time = indices.contains(index) ? read_clock_() + duration : TimePoint::min();
+}
+
 TimePoint StoreSelector::start_write(std::size_t store_index) {
   const std::lock_guard lock(mutex_);
   return *stores_[store_index].start_times.insert(read_clock_());

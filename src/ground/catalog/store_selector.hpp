@@ -28,6 +28,8 @@ class StoreSelector {
   /// A store is unusable while it fails its check, or is not active.
   void set_usable(std::size_t store_index, bool is_usable);
   void record_error(std::size_t store_index);
+  /// Replaces the stores that any node has reported as stalled. They count as having an error for `duration`.
+  void set_stalled_stores(const StoreIndices& indices, Duration duration);
   /// Measures `write()`, which stores `byte_count` bytes in `file_count` files, and returns its result.
   auto measure_write(std::size_t store_index, std::uint64_t byte_count, std::size_t file_count, const auto& write) {
     const TimePoint start_time = start_write(store_index);
@@ -48,11 +50,12 @@ class StoreSelector {
   struct Store {
     bool is_usable = true;
     TimePoint penalty_end_time = TimePoint::min();
+    TimePoint stall_end_time = TimePoint::min();
     TimePoint latency_end_time = TimePoint::min();
     Duration latency{};  ///< A moving average, for one small write.
     std::multiset<TimePoint> start_times;
 
-    [[nodiscard]] bool is_healthy(TimePoint now) const { return is_usable && penalty_end_time <= now; }
+    [[nodiscard]] bool is_healthy(TimePoint now) const { return is_usable && std::max(penalty_end_time, stall_end_time) <= now; }
     /// Returns nullopt if the store has had no recent write. A write that hangs counts too.
     [[nodiscard]] std::optional<Duration> estimate_latency(TimePoint now) const;
   };

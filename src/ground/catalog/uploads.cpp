@@ -2,8 +2,10 @@
 
 #include <fmt/ranges.h>
 
+#include <cstring>
 #include <tuple>
 
+#include "base/core/arithmetic.hpp"
 #include "base/core/field_parser.hpp"
 #include "ground/catalog/file_rows.hpp"
 
@@ -16,6 +18,14 @@ constexpr Duration kLoadDuration = 30s;
 /// What an upload may wait for its store, besides the time to send its stored bytes again.
 constexpr Duration kMinStallDuration = 2s;
 constexpr double kResendBytesPerSecond = 50e6;
+/// An upload that advances faster stays in its store.
+constexpr double kMaxStalledBytesPerSecond = kResendBytesPerSecond / 4;
+/// Evidence of a stall expires after this long, which exceeds the retries of an S3 request.
+constexpr Duration kStallReportLifetime = 90s;
+/// New files avoid a stalled store for this long after the last report.
+constexpr Duration kStallAvoidanceDuration = 30s;
+/// If every store is slow, a file must still finish in one of them.
+constexpr int kMaxMoveCount = 2;
 
 constexpr char kColumns[] =
     "upload_id, uploads.tenant, uploads.file_id, handle, uploads.store_id, uploads.size, segment_bytes, "
@@ -65,6 +75,16 @@ UploadRow parse_upload_row(const SqlRow& row) {
 
 std::optional<UploadRow> parse_optional_row(const StatementResult& result) {
   return result.rows.empty() ? std::nullopt : std::optional(parse_upload_row(result.rows[0]));
+}
+
+DeliveryKey make_upload_lock_key(const FileKey& file, std::uint64_t upload_id) {
+  DeliveryKey key{file};
+  std::memcpy(key.manifest_hash.data(), &upload_id, sizeof(upload_id));
+  return key;
+}
+
+Statement make_stalled_store_query(WallTime now) {
+  return {"SELECT store_id FROM stalled_stores WHERE end_time > $1", {encode_stored_time(now)}};
 }
 
 bool has_layout(const UploadRow& row, const StagedFile& file) {
@@ -165,30 +185,51 @@ Result<Bytes> Uploads::read_manifest(const DeliveryKey& key) {
 }
 
 Result<std::optional<UploadRow>> Uploads::acquire_upload(const StagedFile& file, WallTime now) {
-  return start_locks_.run_exclusively(file.key, [&]() -> Result<std::optional<UploadRow>> {
-    std::unique_lock lock(mutex_);
-    if (const auto entry = started_uploads_.find(file.key);
-        entry != started_uploads_.end() && has_layout(entry->second, file))
-      return entry->second;
-    lock.unlock();
-    Result<> result = make_error(ErrorCode::Unavailable, "other nodes keep changing the upload of {}/{}",
-                                 file.key.file.tenant, file.key.file.file_id);
-    StoreIndices excluded;
-    for (std::size_t count = 0; count <= locations_.size() && !selector_.list_candidates(excluded).empty(); ++count) {
-      ASSIGN_OR_RETURN(auto row, insert_upload(file, excluded, now));
-      if (!row) return row;
-      if (has_layout(*row, file)) {
-        result = row->upload.upload_id.empty() ? start_upload(*row) : Result<>();
-        if (result) {
-          lock.lock();
-          if (started_uploads_.size() == kMaxCachedUploadCount) started_uploads_.clear();
-          return started_uploads_[file.key] = *row;
-        }
-        excluded.insert(row->store_index);
-      }
-      RETURN_IF_ERROR(abandon_upload(*row));
+  std::unique_lock lock(mutex_);
+  if (const auto entry = started_uploads_.find(file.key);
+      entry != started_uploads_.end() && has_layout(entry->second, file) && !entry->second.upload.upload_id.empty())
+    return entry->second;
+  lock.unlock();
+  Error error{ErrorCode::Unavailable,
+              fmt::format("other nodes keep changing the upload of {}/{}", file.key.file.tenant, file.key.file.file_id)};
+  StoreIndices excluded;
+  for (std::size_t count = 0; count <= locations_.size() && !selector_.list_candidates(excluded).empty(); ++count) {
+    ASSIGN_OR_RETURN(auto row, insert_upload(file, excluded, now));
+    if (!row) return row;
+    if (has_layout(*row, file)) {
+      const Result<bool> is_started = start_upload_once(file.key, *row);
+      if (is_started == true) return row;
+      if (is_started) continue;
+      error = is_started.error();
+      excluded.insert(row->store_index);
     }
-    return tl::make_unexpected(result.error());
+    RETURN_IF_ERROR(abandon_upload(*row));
+  }
+  return tl::make_unexpected(error);
+}
+
+Result<bool> Uploads::start_upload_once(const DeliveryKey& key, UploadRow& row) {
+  const auto find_cached_row = [&]() -> UploadRow* {
+    const auto entry = started_uploads_.find(key);
+    return entry != started_uploads_.end() && entry->second.id == row.id ? &entry->second : nullptr;
+  };
+  std::unique_lock lock(mutex_);
+  if (started_uploads_.size() == kMaxCachedUploadCount) started_uploads_.clear();
+  // Before the store is called, so that find_store_index() names it even if that call hangs.
+  if (find_cached_row() == nullptr || !row.upload.upload_id.empty()) started_uploads_[key] = row;
+  lock.unlock();
+  if (!row.upload.upload_id.empty()) return true;
+  return start_locks_.run_exclusively(make_upload_lock_key(key.file, row.id), [&]() -> Result<bool> {
+    lock.lock();
+    const UploadRow* const earlier_row = find_cached_row();
+    if (earlier_row != nullptr) row = *earlier_row;
+    lock.unlock();
+    if (earlier_row == nullptr || !row.upload.upload_id.empty()) return earlier_row != nullptr;
+    RETURN_IF_ERROR(start_upload(row));
+    lock.lock();
+    if (UploadRow* const cached_row = find_cached_row()) *cached_row = row;
+    lock.unlock();
+    return true;
   });
 }
 
@@ -202,7 +243,8 @@ Result<std::optional<UploadRow>> Uploads::insert_upload(const StagedFile& file, 
       fmt::format(
           "INSERT INTO uploads SELECT $4, $1, $2, $3, store_id, NULL, $5, $6, $5, NULL, $7 FROM stores"
           " WHERE $8 LIKE '%,' || store_id || ',%' AND {} AND NOT EXISTS (SELECT 1 FROM uploads WHERE {})"
-          " ORDER BY (SELECT COALESCE(SUM(remaining_bytes), 0) FROM uploads"
+          " ORDER BY store_id IN (SELECT store_id FROM stalled_stores WHERE end_time > $7),"
+          " (SELECT COALESCE(SUM(remaining_bytes), 0) FROM uploads"
           " WHERE uploads.store_id = stores.store_id AND lease_time > $9), (store_id + $4 % 1000) % $10 LIMIT 1",
           kIsUndecided, kHasKey),
       file.key,
@@ -211,7 +253,10 @@ Result<std::optional<UploadRow>> Uploads::insert_upload(const StagedFile& file, 
        encode_stored_time(now - kLoadDuration), locations_.size()});
   Statement query = make_upload_query(file.key);
   query.sql += fmt::format(" AND {}", kIsUndecided);
-  ASSIGN_OR_RETURN(const StatementResults results, transactions_.run_write({insertion, query}));
+  ASSIGN_OR_RETURN(const StatementResults results, transactions_.run_write({insertion, query, make_stalled_store_query(now)}));
+  StoreIndices stalled_indices;
+  for (const SqlRow& row : results[2].rows) stalled_indices.insert(row[0].get_unsigned());
+  selector_.set_stalled_stores(stalled_indices, kStallAvoidanceDuration);
   return parse_optional_row(results[1]);
 }
 
@@ -313,19 +358,63 @@ void Uploads::record_store_error(const DeliveryKey& key, std::size_t store_index
   selector_.record_error(store_index);
   if (!selector_.has_alternative(store_index)) return;
   const std::optional<UploadRow> row = read_upload(key).value_or(std::nullopt);
-  if (!row || row->store_index != store_index) return;
-  const TimePoint now = read_clock_();
-  std::unique_lock lock(mutex_);
-  if (stalls_.size() == kMaxCachedUploadCount) stalls_.clear();
-  Stall& stall = stalls_.try_emplace(row->id, now, row->remaining_bytes).first->second;
-  // The store works for another node, or has worked meanwhile.
-  if (stall.remaining_bytes != row->remaining_bytes) stall = {now, row->remaining_bytes};
-  const double stored_bytes = static_cast<double>(row->size - row->remaining_bytes);
-  if (now - stall.start_time < kMinStallDuration + from_seconds(stored_bytes / kResendBytesPerSecond)) return;
-  lock.unlock();
+  if (!row || row->store_index != store_index || !should_move_upload(*row)) return;
   // A collector removes it, because the store may hang.
   std::ignore = transactions_.run_write({{std::string(kAbandonment) + "upload_id = $1", {row->id}}});
   forget_upload(key.file);
+}
+
+bool Uploads::should_move_upload(const UploadRow& row) {
+  const TimePoint now = read_clock_();
+  const std::lock_guard lock(mutex_);
+  if (stalls_.size() == kMaxCachedUploadCount) stalls_.clear();
+  Stall& stall = stalls_.try_emplace(row.id, now, row.remaining_bytes, now).first->second;
+  // The store works for another node, or has worked meanwhile.
+  const auto progress_bytes = static_cast<double>(subtract_saturating(stall.remaining_bytes, row.remaining_bytes));
+  if (progress_bytes > kMaxStalledBytesPerSecond * to_seconds(std::max(kMinStallDuration, now - stall.start_time)) ||
+      now > stall.report_time + kStallReportLifetime)
+    stall = {now, row.remaining_bytes};
+  stall.report_time = now;
+  const auto stored_bytes = static_cast<double>(row.size - row.remaining_bytes);
+  return now - stall.start_time >= kMinStallDuration + from_seconds(stored_bytes / kResendBytesPerSecond);
+}
+
+Result<std::set<FileKey>> Uploads::report_stalled_store(std::size_t store_index, const std::set<FileKey>& files,
+                                                        WallTime now) {
+  ASSIGN_OR_RETURN(
+      const StatementResults results,
+      transactions_.run_write(
+          {{"INSERT INTO stalled_stores VALUES ($1, $2) ON CONFLICT (store_id) DO UPDATE SET end_time = $2",
+            {store_index, encode_stored_time(now + kStallAvoidanceDuration)}},
+           {fmt::format("SELECT {} FROM uploads WHERE store_id = $1 AND staging_hash IS NOT NULL", kColumns),
+            {store_index}}}));
+  selector_.record_error(store_index);
+  const bool has_alternative = selector_.has_alternative(store_index);
+  std::set<FileKey> moved_files = files;  // A file without a row here has been moved by another node.
+  for (const SqlRow& columns : results[1].rows) {
+    const UploadRow row = parse_upload_row(columns);
+    const FileKey& file = row.upload.attempt.file;
+    if (!files.contains(file)) continue;
+    std::unique_lock lock(mutex_);
+    const bool may_move = has_alternative && move_counts_[file] < kMaxMoveCount;
+    lock.unlock();
+    if (may_move && should_move_upload(row)) {
+      RETURN_IF_ERROR(transactions_.run_write({{std::string(kAbandonment) + "upload_id = $1", {row.id}}}));
+    } else {
+      moved_files.erase(file);
+    }
+  }
+  for (const FileKey& file : moved_files) forget_upload(file);
+  const std::lock_guard lock(mutex_);
+  if (move_counts_.size() >= kMaxCachedUploadCount) move_counts_.clear();
+  for (const FileKey& file : moved_files) ++move_counts_[file];
+  return moved_files;
+}
+
+DeliveryKey Uploads::make_lock_key(const DeliveryKey& key) const {
+  const std::lock_guard lock(mutex_);
+  const auto entry = started_uploads_.find(key);
+  return entry == started_uploads_.end() ? key : make_upload_lock_key(key.file, entry->second.id);
 }
 
 Result<> Uploads::abandon_upload(const UploadRow& row) {

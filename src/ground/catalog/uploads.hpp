@@ -56,6 +56,11 @@ class Uploads {
   /// Moves the upload to another store once waiting has taken as long as sending it again would.
   void record_store_error(const DeliveryKey& key, std::size_t store_index);
 
+  /// See DeliveryStore::report_stalled_store().
+  Result<std::set<FileKey>> report_stalled_store(std::size_t store_index, const std::set<FileKey>& files, WallTime now);
+
+  /// Returns a key that differs between the uploads of `key`, so that a call that hangs in one blocks none in the next.
+  [[nodiscard]] DeliveryKey make_lock_key(const DeliveryKey& key) const;
   /// Does not block.
   [[nodiscard]] std::optional<std::size_t> find_store_index(const FileKey& key) const;
 
@@ -63,11 +68,17 @@ class Uploads {
   struct Stall {
     TimePoint start_time;
     std::uint64_t remaining_bytes = 0;
+    TimePoint report_time;  ///< Of the latest evidence.
   };
 
+  /// Records evidence that the store of `row` fails or stalls. Returns whether the upload has advanced so slowly, and for
+  /// so long, that sending it again is faster.
+  bool should_move_upload(const UploadRow& row);
   /// Returns nullopt if the file ID is decided.
   Result<std::optional<UploadRow>> acquire_upload(const StagedFile& file, WallTime now);
   Result<std::optional<UploadRow>> insert_upload(const StagedFile& file, const StoreIndices& excluded, WallTime now);
+  /// Gives `row` its handle. Returns false if the upload has ended meanwhile.
+  Result<bool> start_upload_once(const DeliveryKey& key, UploadRow& row);
   Result<> start_upload(UploadRow& row);
   Result<std::optional<UploadRow>> read_upload(const DeliveryKey& key);
   Result<std::optional<ChangeTime>> read_back_upload(const UploadRow& row, const StagedFile& file,
@@ -90,7 +101,8 @@ class Uploads {
 
   mutable std::mutex mutex_;  // Guards the members below.
   Random random_;
-  std::map<DeliveryKey, UploadRow> started_uploads_;  // A cache, which each write validates.
+  std::map<DeliveryKey, UploadRow> started_uploads_;  // A cache, which each write validates. A row without a handle is starting.
+  std::map<FileKey, int> move_counts_;  // Of the moves for a stall that this process has seen.
   std::map<std::uint64_t, Stall> stalls_;             // By upload ID.
 };
 

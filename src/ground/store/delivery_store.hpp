@@ -6,6 +6,7 @@
 #include <functional>
 #include <memory>
 #include <optional>
+#include <set>
 #include <span>
 #include <string>
 #include <vector>
@@ -126,6 +127,12 @@ class DeliveryStore {
   /// Does not block. Returns the content store that further writes of `key` go to, or nullopt if that is not known yet.
   [[nodiscard]] virtual std::optional<std::size_t> find_content_store_index(const FileKey& key) const {
     return get_store_index(key);
+  }
+  /// Call it about every second while writes to that content store take seconds. It does not access that store. New
+  /// files of all nodes then avoid it. Returns those of `files` whose further segments go to another store.
+  virtual Result<std::set<FileKey>> report_stalled_store(std::size_t /*content_store_index*/,
+                                                         const std::set<FileKey>& /*files*/, WallTime /*now*/) {
+    return {};
   }
   /// True if each operation of the store waits for a network request, so that many calls must overlap.
   [[nodiscard]] virtual bool is_remote(std::size_t /*store_index*/) const { return false; }

@@ -39,6 +39,27 @@ void SegmentQueue::mark_urgent(const StreamAssembly& assembly, const std::string
   tasks.insert(std::move(node));
 }
 
+void SegmentQueue::uncount_task(const SegmentTask& task) {
+  tenants_.at(task.tenant).waiting_bytes -= task.backlog_bytes;
+  if (task.backlog_bytes > 0) decode_times_.erase(decode_times_.find(task.decode_time));
+}
+
+std::vector<SegmentTask> SegmentQueue::extract_tasks(const TaskFilter& is_selected) {
+  std::vector<SegmentTask> tasks;
+  const auto extract_from = [&](std::multimap<TimePoint, SegmentTask>& source) {
+    for (auto next = source.begin(); next != source.end();) {
+      const auto position = next++;
+      if (is_selected(position->second)) uncount_task(tasks.emplace_back(std::move(source.extract(position).mapped())));
+    }
+  };
+  extract_from(retries_);
+  for (const SegmentTask& task : tasks) --tenants_.at(task.tenant).retry_count;
+  for (auto& [tenant, queue] : tenants_) extract_from(queue.ready_tasks);
+  std::erase_if(schedule_, [&](const auto& entry) { return tenants_.at(entry.second).ready_tasks.empty(); });
+  std::erase_if(tenants_, [](const auto& entry) { return entry.second.is_idle(); });
+  return tasks;
+}
+
 OptionalTime SegmentQueue::get_start_time() const {
   const bool is_reserved = regular_job_count_ == limits_.job_count;
   if (is_reserved && reserved_job_count_ == limits_.reserved_job_count) return std::nullopt;
@@ -82,8 +103,7 @@ SegmentTask SegmentQueue::take_task(Schedule::const_iterator position) {
   Schedule::node_type entry = schedule_.extract(position);
   TenantQueue& queue = tenants_.at(entry.mapped());
   SegmentTask task = std::move(queue.ready_tasks.extract(queue.ready_tasks.begin()).mapped());
-  queue.waiting_bytes -= task.backlog_bytes;
-  if (task.backlog_bytes > 0) decode_times_.erase(decode_times_.find(task.decode_time));
+  uncount_task(task);
   if (!task.assembly.expired())
     queue.virtual_time += (static_cast<double>(task.backlog_bytes) + kWriteOverheadBytes) / task.weight;
   entry.key() = queue.virtual_time;
@@ -98,7 +118,8 @@ void SegmentQueue::finish_job(const Job& job) {
   if (job.oldest_decode_time) decode_times_.erase(decode_times_.find(*job.oldest_decode_time));
   for (const std::string& tenant : job.tenants) {
     TenantQueue& queue = tenants_.at(tenant);
-    if (--queue.job_count == 0 && queue.ready_tasks.empty() && queue.retry_count == 0) tenants_.erase(tenant);
+    --queue.job_count;
+    if (queue.is_idle()) tenants_.erase(tenant);
   }
   if (tenants_.empty()) virtual_time_ = 0;
 }

@@ -1,6 +1,7 @@
 // Decoded segments of one size class that wait for the jobs of one store, which tenants share by their weights.
 #pragma once
 
+#include <functional>
 #include <map>
 #include <memory>
 #include <set>
@@ -59,12 +60,16 @@ class SegmentQueue {
     bool is_reserved = false;
   };
 
+  using TaskFilter = std::function<bool(const SegmentTask&)>;
+
   explicit SegmentQueue(const Limits& limits) : limits_(limits) {}
 
   /// The task starts no earlier than `retry_time`.
   void add_task(SegmentTask task, OptionalTime retry_time = std::nullopt);
   /// Moves the ready task of `assembly`, if there is one, before the tenant's tasks that are not urgent.
   void mark_urgent(const StreamAssembly& assembly, const std::string& tenant);
+  /// Calls `is_selected` for each waiting task, and removes and returns the selected ones.
+  std::vector<SegmentTask> extract_tasks(const TaskFilter& is_selected);
   /// Returns the earliest time at which a job can start.
   [[nodiscard]] OptionalTime get_start_time() const;
   /// Removes and returns the tasks of the next job, which may be none. Requires that `now` has reached
@@ -88,6 +93,8 @@ class SegmentQueue {
     std::uint64_t waiting_bytes = 0;
     std::size_t job_count = 0;
     double virtual_time = 0;  ///< At which its next task starts.
+
+    [[nodiscard]] bool is_idle() const { return job_count == 0 && ready_tasks.empty() && retry_count == 0; }
   };
   /// Maps a virtual time to the name of a tenant with a ready task.
   using Schedule = std::multimap<double, std::string>;
@@ -95,6 +102,7 @@ class SegmentQueue {
   void add_ready_task(SegmentTask task);
   /// Returns the tenant whose task is next in a regular or reserved job.
   [[nodiscard]] Schedule::const_iterator find_next_tenant(bool is_reserved) const;
+  void uncount_task(const SegmentTask& task);
   SegmentTask take_task(Schedule::const_iterator position);
 
   Limits limits_;

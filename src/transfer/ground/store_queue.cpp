@@ -10,11 +10,11 @@ constexpr Duration kDelayLifetime = 10s;
 
 }  // namespace
 
-StoreQueue::StoreQueue(const StoreJobLimits& limits, bool has_window, std::uint64_t seed)
+StoreQueue::StoreQueue(const StoreJobLimits& limits, std::optional<Duration> target_latency, std::uint64_t seed)
     : queues_{SegmentQueue(limits.whole_files), SegmentQueue({limits.segment_job_count}),
               SegmentQueue({limits.segment_job_count})},
-      window_(limits.segment_job_count, seed),
-      has_window_(has_window) {}
+      window_(limits.segment_job_count, target_latency.value_or(1s), seed),
+      has_window_(target_latency.has_value()) {}
 
 SegmentQueue& StoreQueue::get_queue(SegmentClass segment_class) {
   return queues_[static_cast<std::size_t>(segment_class)];
@@ -27,6 +27,12 @@ const SegmentQueue& StoreQueue::get_queue(SegmentClass segment_class) const {
 void StoreQueue::add_task(SegmentTask task, OptionalTime retry_time) {
   SegmentQueue& queue = get_queue(task.segment_class);
   queue.add_task(std::move(task), retry_time);
+}
+
+std::vector<SegmentTask> StoreQueue::extract_tasks(const SegmentQueue::TaskFilter& is_selected) {
+  std::vector<SegmentTask> tasks;
+  for (SegmentQueue& queue : queues_) std::ranges::move(queue.extract_tasks(is_selected), std::back_inserter(tasks));
+  return tasks;
 }
 
 OptionalTime StoreQueue::get_start_time(bool may_overlap) const {

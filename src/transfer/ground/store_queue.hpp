@@ -19,8 +19,8 @@ class StoreQueue {
     std::optional<bool> has_store_failed;  ///< nullopt if the job has not called the store.
   };
 
-  /// Without `has_window`, the segments may go to any store, so their latency must not limit each other.
-  StoreQueue(const StoreJobLimits& limits, bool has_window, std::uint64_t seed);
+  /// Without `target_latency`, large writes have no window.
+  StoreQueue(const StoreJobLimits& limits, std::optional<Duration> target_latency, std::uint64_t seed);
 
   void add_task(SegmentTask task, OptionalTime retry_time = std::nullopt);
   /// See WriteWindow::record_segment().
@@ -29,6 +29,8 @@ class StoreQueue {
   void mark_urgent(const StreamAssembly& assembly, const std::string& tenant) {
     get_queue(SegmentClass::LargeFile).mark_urgent(assembly, tenant);
   }
+  /// See SegmentQueue::extract_tasks().
+  std::vector<SegmentTask> extract_tasks(const SegmentQueue::TaskFilter& is_selected);
   /// Without `may_overlap`, a class starts a job only if it has none.
   [[nodiscard]] OptionalTime get_start_time(bool may_overlap) const;
   /// Requires that `now` has reached get_start_time().

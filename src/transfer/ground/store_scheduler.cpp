@@ -27,6 +27,10 @@ constexpr std::uint64_t kMaxRunningBytes = 1 << 30;
 /// A store whose oldest segment has waited less keeps up.
 constexpr Duration kMinQueueDelay = 1s;
 constexpr std::size_t kMaxRememberedFileCount = 10'000;
+/// Small files share a saturated store's latency unless they can choose another. A lower target costs throughput where
+/// latency varies (journal/slow-stores.md).
+constexpr Duration kSharedStoreTarget = 600ms;
+constexpr Duration kAvoidableStoreTarget = 1s;
 constexpr Duration kSlowStoreCheckInterval = 500ms;
 
 /// A tenant's shorter files go first, as at their source, but no segment is overtaken for more than a minute.
@@ -51,6 +55,7 @@ StoreScheduler::StoreScheduler(ReleaseProtocol protocol, DeliveryStore& store, E
                                StoreListener& listener, ReceiverCounters& counters, std::uint64_t seed, TimePoint now)
     : protocol_(protocol),
       store_(store),
+      executor_(executor),
       listener_(listener),
       counters_(counters),
       random_(seed),
@@ -104,7 +109,9 @@ StoreQueue& StoreScheduler::find_or_add_queue(const FileKey& file) {
     last_content_store_indices_[file] = *index;
   }
   StoreQueues& queues = queues_[store_.get_store_index(file)];
-  return queues.segments.try_emplace(index, queues.limits, /*has_window=*/index.has_value(), window_seed_).first->second;
+  // Segments without a known store may go to any, so their latencies must not limit each other.
+  const std::optional<Duration> target = index ? std::optional(has_store_choice() ? kAvoidableStoreTarget : kSharedStoreTarget) : std::nullopt;
+  return queues.segments.try_emplace(index, queues.limits, target, window_seed_).first->second;
 }
 
 std::uint64_t StoreScheduler::get_delayed_bytes(const FileKey& file, bool is_large, TimePoint now) const {
@@ -135,7 +142,10 @@ void StoreScheduler::poll(TimePoint now, WallTime wall_time, bool has_large_back
     while (queues.commits.can_start_job()) start_query_job(index, queues.commits, now, wall_time);
   }
   monitor_.start_probes(now);
-  if (slow_store_check_time_.value_or(TimePoint::max()) <= now) update_slow_stores(now);
+  if (slow_store_check_time_.value_or(TimePoint::max()) <= now) {
+    update_slow_stores(now);
+    if (has_store_choice()) report_stalled_stores(now, wall_time);
+  }
   check_conservation();
 }
 
@@ -197,9 +207,10 @@ void StoreScheduler::start_segment_job(std::size_t store_index, StoreQueue& queu
   }
   if (job->tasks.empty()) return queue.finish_job(*job, {}, now);
   running_bytes_ += job->byte_count;
-  const FileKey& first_file = job->streams.front().assembly->get_header()->key.file;
+  job->id = next_job_id_++;
+  running_jobs_[job->id] = {job, &queue};
   job->write_class = make_write_class(
-      find_content_store_index(first_file).value_or(store_.get_content_store_count()), job->byte_count);
+      find_content_store_index(job->get_first_file()).value_or(store_.get_content_store_count()), job->byte_count);
   write_timer_.start_write(job->write_class, now);
   monitor_.submit_call(
       store_index, now,
@@ -259,10 +270,17 @@ StoreQueue::JobOutcome StoreScheduler::get_outcome(const SegmentJob& job, TimePo
   return outcome;
 }
 
-void StoreScheduler::finish_segment_job(StoreQueue& queue, SegmentJob job, TimePoint now) {
-  queue.finish_job(job, get_outcome(job, now), now);
+bool StoreScheduler::end_segment_job(StoreQueue& queue, const SegmentJob& job, StoreQueue::JobOutcome outcome, TimePoint now) {
+  if (running_jobs_.erase(job.id) == 0) return false;
+  queue.finish_job(job, outcome, now);
   running_bytes_ -= job.byte_count;
   write_timer_.finish_write(job.write_class, job.start_time, now);
+  return true;
+}
+
+void StoreScheduler::finish_segment_job(StoreQueue& queue, SegmentJob job, TimePoint now) {
+  if (!end_segment_job(queue, job, get_outcome(job, now), now)) return;
+  stalls_.record_write(find_content_store_index(job.get_first_file()), now - job.start_time);
   for (const auto& [probe, result] : job.probe_results) monitor_.record_probe(probe, result, job.start_time, now);
   for (std::size_t index = 0; index < job.results.size(); ++index) {
     const SegmentResult& result = job.results[index];

@@ -7,6 +7,7 @@
 #include "transfer/ground/query_queue.hpp"
 #include "transfer/ground/release_protocol.hpp"
 #include "transfer/ground/slow_store_detector.hpp"
+#include "transfer/ground/stall_detector.hpp"
 #include "transfer/ground/store_monitor.hpp"
 #include "transfer/ground/store_queue.hpp"
 #include "transfer/ground/write_timer.hpp"
@@ -70,6 +71,13 @@ class StoreScheduler {
     std::vector<SegmentResult> results;  ///< One for each task.
     std::map<StoreProbe, Result<>> probe_results;
     WriteClass write_class = 0;
+    std::uint64_t id = 0;
+
+    [[nodiscard]] const FileKey& get_first_file() const { return streams.front().assembly->get_header()->key.file; }
+  };
+  struct RunningJob {
+    std::shared_ptr<SegmentJob> job;
+    StoreQueue* queue = nullptr;
   };
 
   /// Each store has its own job limits, so one that hangs delays no job of another.
@@ -96,6 +104,12 @@ class StoreScheduler {
   void handle_store_change(std::size_t store_index, TimePoint now);
   void check_conservation() const;
   void update_slow_stores(TimePoint now);
+  // These two are in stalled_stores.cpp.
+  void report_stalled_stores(TimePoint now, WallTime wall_time);
+  /// Starts the waiting and running segments of `files` again in their new stores.
+  void requeue_moved_files(const std::set<FileKey>& files, TimePoint now);
+  /// Returns false if the job has been replaced, so that its result must be ignored.
+  bool end_segment_job(StoreQueue& queue, const SegmentJob& job, StoreQueue::JobOutcome outcome, TimePoint now);
   /// True if the calls choose among several content stores, which the monitor sees as one.
   [[nodiscard]] bool has_store_choice() const { return store_.get_content_store_count() > store_.get_store_count(); }
   [[nodiscard]] std::optional<std::size_t> find_content_store_index(const FileKey& file) const;
@@ -127,6 +141,7 @@ class StoreScheduler {
 
   const ReleaseProtocol protocol_;
   DeliveryStore& store_;
+  Executor& executor_;
   StoreListener& listener_;
   ReceiverCounters& counters_;
   Random random_;
@@ -134,6 +149,10 @@ class StoreScheduler {
   StoreMonitor monitor_;
   WriteTimer write_timer_;
   SlowStoreDetector slow_stores_;
+  StallDetector stalls_;
+  std::set<std::size_t> reported_store_indices_;  ///< Of the running calls to report_stalled_store().
+  std::map<std::uint64_t, RunningJob> running_jobs_;  ///< By ID.
+  std::uint64_t next_job_id_ = 0;
   OptionalTime slow_store_check_time_;  ///< nullopt while no segment waits.
   std::vector<StoreQueues> queues_;     ///< By store index.
   /// The store forgets a file's content store at an error, when its segments must least of all join other files.

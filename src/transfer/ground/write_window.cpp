@@ -8,7 +8,7 @@ namespace crossflow {
 namespace {
 
 /// The nodes that share a file keep about this many of its writes running, so that their pauses seldom idle the store.
-constexpr double kMinTotalSize = 3;
+constexpr double kMinTotalSize = 4;
 /// Added in each round, so that the windows of all nodes converge to one size.
 constexpr double kSizeIncrement = 0.04;
 constexpr Duration kMaxPause = 3s;
@@ -67,13 +67,13 @@ void WriteWindow::finish_round(Duration latency) {
   const double new_size = used_size * ratio + kSizeIncrement;
   if (ratio >= 1) {
     excess_round_count_ = min_size_round_count_ = 0;
-    target_latency_ = std::clamp(latency * 3 / 2, kCommonTarget, target_latency_);
+    target_latency_ = std::clamp(latency * 3 / 2, common_target_, target_latency_);
     size_ = std::clamp(used_size >= 1 ? std::ceil(new_size) : new_size, size_, max_size_);
     return;
   }
   // A node that kept a higher target would starve the others, until they had raised theirs above it.
-  target_latency_ = std::max(kCommonTarget, target_latency_ / 2);
-  const double min_size = std::min(1.0, kMinTotalSize / writer_count_);
+  target_latency_ = std::max(common_target_, target_latency_ / 2);
+  const double min_size = kMinTotalSize / writer_count_;
   if (size_ <= min_size && ++min_size_round_count_ == kMaxMinSizeRoundCount) {
     target_latency_ = latency * 3 / 2;
     excess_round_count_ = min_size_round_count_ = 0;

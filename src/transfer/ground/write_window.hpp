@@ -14,7 +14,9 @@ namespace crossflow {
 /// inserts pauses between writes, because one write from each of many nodes is already too much.
 class WriteWindow {
  public:
-  WriteWindow(std::size_t max_size, std::uint64_t seed) : max_size_(static_cast<double>(max_size)), random_(seed) {}
+  /// All nodes must have the same `common_target`.
+  WriteWindow(std::size_t max_size, Duration common_target, std::uint64_t seed)
+      : max_size_(static_cast<double>(max_size)), common_target_(common_target), random_(seed) {}
 
   /// Call it for each arriving segment. The gaps between a file's indices show how many nodes share its writes.
   void record_segment(std::uint64_t file_hash, std::uint32_t segment_index);
@@ -27,17 +29,17 @@ class WriteWindow {
 
  private:
   static constexpr double kInitialSize = 4;  ///< Of all nodes that share a file.
-  static constexpr Duration kCommonTarget = 400ms;
 
   void finish_round(Duration latency);
 
   double max_size_;
+  Duration common_target_;
   Random random_;
   double size_ = kInitialSize;
   std::size_t running_count_ = 0;
   TimePoint pause_end_time_ = TimePoint::min();
-  /// Higher than kCommonTarget only as long as the latency does not grow with the window.
-  Duration target_latency_ = kCommonTarget;
+  /// Higher than common_target_ only as long as the latency does not grow with the window.
+  Duration target_latency_ = common_target_;
 
   std::map<std::uint64_t, std::uint32_t> last_segment_indices_;  ///< By file hash.
   double writer_count_ = 1;                                      ///< The mean gap between those indices.

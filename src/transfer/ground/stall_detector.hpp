@@ -1,0 +1,42 @@
+// Finds the content stores whose writes take seconds while this node's other writes do not.
+#pragma once
+
+#include <algorithm>
+#include <deque>
+#include <optional>
+
+#include "base/core/time.hpp"
+
+namespace crossflow {
+
+class StallDetector {
+ public:
+  /// Three times the latency at which a write window keeps a saturated store.
+  static constexpr Duration kMinStallDuration = 3s;
+
+  void record_write(std::optional<std::size_t> content_store_index, Duration latency) {
+    if (writes_.size() == kWriteCount) writes_.pop_front();
+    writes_.push_back({content_store_index, latency});
+  }
+
+  /// `duration` is that of a write that is still running.
+  [[nodiscard]] bool is_stalled(std::size_t content_store_index, Duration duration) const {
+    int slow_excess = 0;
+    for (const Write& write : writes_) {
+      if (write.content_store_index != content_store_index) slow_excess += 3 * write.latency > duration ? 1 : -1;
+    }
+    return duration >= kMinStallDuration && slow_excess <= 0;
+  }
+
+ private:
+  static constexpr std::size_t kWriteCount = 16;
+
+  struct Write {
+    std::optional<std::size_t> content_store_index;
+    Duration latency;
+  };
+
+  std::deque<Write> writes_;  ///< The latest that have finished.
+};
+
+}  // namespace crossflow

@@ -1,0 +1,62 @@
+// The part of StoreScheduler that moves files away from a content store whose writes stall.
+#include "transfer/ground/store_scheduler.hpp"
+
+namespace crossflow {
+namespace {
+
+const FileKey* find_file(const SegmentTask& task) {
+  const auto assembly = task.assembly.lock();
+  return assembly ? &assembly->get_header()->key.file : nullptr;
+}
+
+}  // namespace
+
+void StoreScheduler::report_stalled_stores(TimePoint now, WallTime wall_time) {
+  std::map<std::size_t, std::set<FileKey>> stalled_files;  // By content store index.
+  for (const auto& [id, running] : running_jobs_) {
+    const FileKey& file = running.job->get_first_file();
+    const std::optional<std::size_t> index = find_content_store_index(file);
+    if (index && !reported_store_indices_.contains(*index) && stalls_.is_stalled(*index, now - running.job->start_time))
+      stalled_files[*index].insert(file);
+  }
+  for (auto& [index, files] : stalled_files) {
+    find_or_add_queue(*files.begin()).extract_tasks([&stalled = files](const SegmentTask& task) {
+      if (const FileKey* file = find_file(task)) stalled.insert(*file);
+      return false;
+    });
+    reported_store_indices_.insert(index);
+    executor_.submit_work(
+        [this, store_index = index, keys = files, wall_time] {
+          return store_.report_stalled_store(store_index, keys, wall_time);
+        },
+        [this, store_index = index](const Result<std::set<FileKey>>& moved_files, TimePoint finish_time) {
+          reported_store_indices_.erase(store_index);
+          if (moved_files && !moved_files->empty()) requeue_moved_files(*moved_files, finish_time);
+        });
+  }
+}
+
+void StoreScheduler::requeue_moved_files(const std::set<FileKey>& files, TimePoint now) {
+  for (const FileKey& file : files) last_content_store_indices_.erase(file);
+  std::vector<SegmentTask> tasks;
+  // A copy, because end_segment_job() removes the entry. The call continues, and can only repeat an idempotent write.
+  for (const auto& [id, running] : std::map(running_jobs_)) {
+    if (running.job->segment_class == SegmentClass::SingleSegment || !files.contains(running.job->get_first_file()))
+      continue;
+    end_segment_job(*running.queue, *running.job, {}, now);
+    tasks.push_back(running.job->tasks.front());
+  }
+  const auto is_moved = [&](const SegmentTask& task) { return find_file(task) && files.contains(*find_file(task)); };
+  for (StoreQueues& queues : queues_) {
+    for (auto& [index, queue] : queues.segments) std::ranges::move(queue.extract_tasks(is_moved), std::back_inserter(tasks));
+  }
+  for (SegmentTask& task : tasks) {
+    if (const FileKey* file = find_file(task)) {
+      find_or_add_queue(*file).add_task(std::move(task));
+    } else {
+      release_backlog_bytes(task);
+    }
+  }
+}
+
+}  // namespace crossflow
