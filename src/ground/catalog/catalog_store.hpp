@@ -37,7 +37,8 @@ class CatalogStore final : public DeliveryStore {
   [[nodiscard]] std::optional<std::size_t> find_content_store_index(const FileKey& key) const override {
     return uploads_.find_store_index(key);
   }
-  Result<std::set<FileKey>> report_stalled_store(std::size_t content_store_index, const std::set<FileKey>& files, WallTime now) override {
+  Result<std::set<FileKey>> report_stalled_store(std::size_t content_store_index, const std::set<FileKey>& files,
+                                                 WallTime now) override {
     return uploads_.report_stalled_store(content_store_index, files, now);
   }
   [[nodiscard]] bool is_remote(std::size_t store_index) const override;

@@ -55,7 +55,9 @@ class StoreSelector {
     Duration latency{};  ///< A moving average, for one small write.
     std::multiset<TimePoint> start_times;
 
-    [[nodiscard]] bool is_healthy(TimePoint now) const { return is_usable && std::max(penalty_end_time, stall_end_time) <= now; }
+    [[nodiscard]] bool is_healthy(TimePoint now) const {
+      return is_usable && std::max(penalty_end_time, stall_end_time) <= now;
+    }
     /// Returns nullopt if the store has had no recent write. A write that hangs counts too.
     [[nodiscard]] std::optional<Duration> estimate_latency(TimePoint now) const;
   };

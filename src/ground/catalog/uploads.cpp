@@ -20,8 +20,8 @@ constexpr Duration kMinStallDuration = 2s;
 constexpr double kResendBytesPerSecond = 50e6;
 /// An upload that advances faster stays in its store.
 constexpr double kMaxStalledBytesPerSecond = kResendBytesPerSecond / 4;
-/// Evidence of a stall expires after this long, which exceeds the retries of an S3 request.
-constexpr Duration kStallReportLifetime = 90s;
+/// Evidence of a stall expires after this long, so that two separate slow writes move no upload.
+constexpr Duration kStallReportLifetime = 10s;
 /// New files avoid a stalled store for this long after the last report.
 constexpr Duration kStallAvoidanceDuration = 30s;
 /// If every store is slow, a file must still finish in one of them.
@@ -190,8 +190,8 @@ Result<std::optional<UploadRow>> Uploads::acquire_upload(const StagedFile& file,
       entry != started_uploads_.end() && has_layout(entry->second, file) && !entry->second.upload.upload_id.empty())
     return entry->second;
   lock.unlock();
-  Error error{ErrorCode::Unavailable,
-              fmt::format("other nodes keep changing the upload of {}/{}", file.key.file.tenant, file.key.file.file_id)};
+  Error error{ErrorCode::Unavailable, fmt::format("other nodes keep changing the upload of {}/{}", file.key.file.tenant,
+                                                  file.key.file.file_id)};
   StoreIndices excluded;
   for (std::size_t count = 0; count <= locations_.size() && !selector_.list_candidates(excluded).empty(); ++count) {
     ASSIGN_OR_RETURN(auto row, insert_upload(file, excluded, now));
@@ -253,7 +253,8 @@ Result<std::optional<UploadRow>> Uploads::insert_upload(const StagedFile& file, 
        encode_stored_time(now - kLoadDuration), locations_.size()});
   Statement query = make_upload_query(file.key);
   query.sql += fmt::format(" AND {}", kIsUndecided);
-  ASSIGN_OR_RETURN(const StatementResults results, transactions_.run_write({insertion, query, make_stalled_store_query(now)}));
+  ASSIGN_OR_RETURN(const StatementResults results,
+                   transactions_.run_write({insertion, query, make_stalled_store_query(now)}));
   StoreIndices stalled_indices;
   for (const SqlRow& row : results[2].rows) stalled_indices.insert(row[0].get_unsigned());
   selector_.set_stalled_stores(stalled_indices, kStallAvoidanceDuration);

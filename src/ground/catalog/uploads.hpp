@@ -71,8 +71,8 @@ class Uploads {
     TimePoint report_time;  ///< Of the latest evidence.
   };
 
-  /// Records evidence that the store of `row` fails or stalls. Returns whether the upload has advanced so slowly, and for
-  /// so long, that sending it again is faster.
+  /// Records evidence that the store of `row` fails or stalls. Returns whether the upload has advanced so slowly, and
+  /// for so long, that sending it again is faster.
   bool should_move_upload(const UploadRow& row);
   /// Returns nullopt if the file ID is decided.
   Result<std::optional<UploadRow>> acquire_upload(const StagedFile& file, WallTime now);
@@ -101,9 +101,10 @@ class Uploads {
 
   mutable std::mutex mutex_;  // Guards the members below.
   Random random_;
-  std::map<DeliveryKey, UploadRow> started_uploads_;  // A cache, which each write validates. A row without a handle is starting.
-  std::map<FileKey, int> move_counts_;  // Of the moves for a stall that this process has seen.
-  std::map<std::uint64_t, Stall> stalls_;             // By upload ID.
+  std::map<DeliveryKey, UploadRow>
+      started_uploads_;                    // A cache, which each write validates. A row without a handle is starting.
+  std::map<FileKey, int> move_counts_;     // Of the moves for a stall that this process has seen.
+  std::map<std::uint64_t, Stall> stalls_;  // By upload ID.
 };
 
 }  // namespace crossflow

@@ -135,6 +135,9 @@ CREATE TABLE IF NOT EXISTS uploads (
 );
 CREATE INDEX IF NOT EXISTS uploads_by_store ON uploads (store_id);
 
+-- New files avoid these stores, whose writes some node has seen stall. Only a hint.
+CREATE TABLE IF NOT EXISTS stalled_stores (store_id BIGINT PRIMARY KEY, end_time BIGINT NOT NULL);
+
 -- A row is inserted once its segment is durable.
 CREATE TABLE IF NOT EXISTS segments (
   upload_id BIGINT NOT NULL,

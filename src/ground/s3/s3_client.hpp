@@ -23,7 +23,7 @@ struct S3Request {
   /// The request fails once no data has moved for this long.
   std::chrono::seconds stall_timeout = 20s;
   /// As stall_timeout, for the first try, whose connection may be dead. It grows with the store's recent latency.
-  std::chrono::seconds first_stall_timeout = 4s;
+  std::chrono::seconds first_stall_timeout = 10s;
 };
 
 using S3Response = CurlResponse;

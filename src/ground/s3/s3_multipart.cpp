@@ -78,7 +78,7 @@ Result<std::string> S3MultipartUpload::assemble_parts(const S3Parts& parts, std:
   request.body = body;
   request.stall_timeout = 10min;  // The store can take minutes, during which it sends only occasional white space.
   // Some stores copy the parts first, and send nothing meanwhile. This allows for 80 MB/s with parts of 8 MiB.
-  request.first_stall_timeout = 8s + std::chrono::seconds(parts.size() / 10);
+  request.first_stall_timeout += std::chrono::seconds(parts.size() / 10);
   ASSIGN_OR_RETURN(const S3Response response, client->send_request(request));
   return get_reply_field(response, "ChecksumSHA256");
 }

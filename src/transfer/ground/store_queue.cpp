@@ -46,7 +46,8 @@ OptionalTime StoreQueue::get_start_time(SegmentClass segment_class, bool may_ove
   const SegmentQueue& queue = get_queue(segment_class);
   if (!may_overlap && queue.has_running_job()) return std::nullopt;
   const OptionalTime queue_time = queue.get_start_time();
-  const OptionalTime window_time = segment_class == LargeFile && has_window_ ? window_.get_start_time() : TimePoint::min();
+  const OptionalTime window_time =
+      segment_class == LargeFile && has_window_ ? window_.get_start_time() : TimePoint::min();
   return queue_time && window_time ? std::max(queue_time, window_time) : std::nullopt;
 }
 

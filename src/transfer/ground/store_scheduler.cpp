@@ -110,7 +110,8 @@ StoreQueue& StoreScheduler::find_or_add_queue(const FileKey& file) {
   }
   StoreQueues& queues = queues_[store_.get_store_index(file)];
   // Segments without a known store may go to any, so their latencies must not limit each other.
-  const std::optional<Duration> target = index ? std::optional(has_store_choice() ? kAvoidableStoreTarget : kSharedStoreTarget) : std::nullopt;
+  const std::optional<Duration> target =
+      index ? std::optional(has_store_choice() ? kAvoidableStoreTarget : kSharedStoreTarget) : std::nullopt;
   return queues.segments.try_emplace(index, queues.limits, target, window_seed_).first->second;
 }
 
@@ -253,12 +254,13 @@ void StoreScheduler::run_segment_job(SegmentJob& job, WallTime wall_time) const 
 StoreQueue::JobOutcome StoreScheduler::get_outcome(const SegmentJob& job, TimePoint now) const {
   const bool has_failed_probe =
       !std::ranges::all_of(job.probe_results, [](const auto& entry) { return entry.second.has_value(); });
-  StoreQueue::JobOutcome outcome{.has_store_failed = std::ranges::all_of(job.results, [&](const SegmentResult& result) {
-    // With a choice of stores, a probe passes as long as any of them works.
-    const bool is_bound_to_store = has_store_choice() && job.segment_class == SegmentClass::LargeFile;
-    return is_store_failure(result) &&
-           (has_failed_probe || (is_bound_to_store && result.error().error.code == ErrorCode::Unavailable));
-  })};
+  StoreQueue::JobOutcome outcome{
+      .has_store_failed = std::ranges::all_of(job.results, [&](const SegmentResult& result) {
+        // With a choice of stores, a probe passes as long as any of them works.
+        const bool is_bound_to_store = has_store_choice() && job.segment_class == SegmentClass::LargeFile;
+        return is_store_failure(result) &&
+               (has_failed_probe || (is_bound_to_store && result.error().error.code == ErrorCode::Unavailable));
+      })};
   // A commit takes longer than a write, and the short last segment of a file takes less.
   const SegmentResult& result = job.results.front();
   const std::uint64_t byte_count = job.streams.front().assembly->get_layout().content.length;
@@ -270,7 +272,8 @@ StoreQueue::JobOutcome StoreScheduler::get_outcome(const SegmentJob& job, TimePo
   return outcome;
 }
 
-bool StoreScheduler::end_segment_job(StoreQueue& queue, const SegmentJob& job, StoreQueue::JobOutcome outcome, TimePoint now) {
+bool StoreScheduler::end_segment_job(StoreQueue& queue, const SegmentJob& job, StoreQueue::JobOutcome outcome,
+                                     TimePoint now) {
   if (running_jobs_.erase(job.id) == 0) return false;
   queue.finish_job(job, outcome, now);
   running_bytes_ -= job.byte_count;

@@ -150,7 +150,7 @@ class StoreScheduler {
   WriteTimer write_timer_;
   SlowStoreDetector slow_stores_;
   StallDetector stalls_;
-  std::set<std::size_t> reported_store_indices_;  ///< Of the running calls to report_stalled_store().
+  std::set<std::size_t> reported_store_indices_;      ///< Of the running calls to report_stalled_store().
   std::map<std::uint64_t, RunningJob> running_jobs_;  ///< By ID.
   std::uint64_t next_job_id_ = 0;
   OptionalTime slow_store_check_time_;  ///< nullopt while no segment waits.

@@ -59,5 +59,32 @@ TEST_P(SlowStoreFleetTest, DownlinkStaysBusyAndSmallFilesAreAcknowledgedAtOnce) 
     EXPECT_LT(record.deliveries[row].acknowledged_s.value() - scenario_.transfers[row].start_s, 1) << row;
 }
 
+TEST(StalledStoreTest, FilesMoveToAnotherStoreAndLaterOnesAvoidIt) {
+  for (const std::uint64_t striped_file_bytes : {1'000'000, 100'000'000}) {
+    TestScenario scenario(1, 1, kGroundNodeCount);
+    scenario.duration_s = 100;
+    scenario.add_link(0, scenario.get_station(0), {44_mbps, 5ms, 0.01});
+    scenario.stores = {{"stalled", {}}, {"second", {}}, {"third", {}}};
+    scenario.slow_faults.push_back({3, 90, /*is_store=*/true, 0, {.write_rate = 0.001_mbps}});
+    for (int index = 0; index < 15; ++index) scenario.add_file(0, 8'000'000, /*start_s=*/2 * index);
+    SimulationSetup setup = make_simulation_setup(scenario);
+    setup.description.checks_fairness = false;
+    setup.has_catalog = true;
+    for (HostSettings& host : setup.hosts) {
+      host.node.min_segment_bytes = host.node.express_file_bytes = 128 << 10;
+      host.node.striped_file_bytes = striped_file_bytes;
+    }
+    const RunRecord record = Simulation(scenario, std::move(setup)).finish_run();
+    ASSERT_TRUE(has_kept_promises(record));
+    std::vector<double> durations_s;
+    for (std::size_t row = 0; row < record.deliveries.size(); ++row)
+      durations_s.push_back(record.deliveries[row].acknowledged_s.value() - scenario.transfers[row].start_s);
+    const auto delayed_count = std::ranges::count_if(durations_s, [](double seconds) { return seconds > 5; });
+    EXPECT_GE(delayed_count, 1) << testing::PrintToString(durations_s);
+    EXPECT_LE(delayed_count, 2) << testing::PrintToString(durations_s);
+    EXPECT_LT(std::ranges::max(durations_s), 12) << testing::PrintToString(durations_s);
+  }
+}
+
 }  // namespace
 }  // namespace crossflow

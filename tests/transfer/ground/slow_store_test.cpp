@@ -137,7 +137,7 @@ TEST_F(SlowStoreTest, UrgentFileOvertakesTheQueue) {
   ASSERT_GT(get_counters().store_backlog_bytes, 10'000'000);
   TestFile urgent{"large-urgent", 300'000, /*seed=*/1, Priority::Urgent};
   while (ground_.store->get_store_index(urgent.get_key()) != kSlowStore) urgent.file_id += "x";
-  EXPECT_TRUE(network_.deliver_file(network_.submit_file(urgent), 7s));
+  EXPECT_TRUE(network_.deliver_file(network_.submit_file(urgent), 10s));
   EXPECT_GT(get_counters().store_backlog_bytes, 5'000'000);
 }
 

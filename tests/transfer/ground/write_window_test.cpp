@@ -21,7 +21,8 @@ class StoreModel {
       : writes_per_second(initial_writes_per_second), latency(initial_latency) {}
 
   void add_nodes(std::size_t count) {
-    for (; count > 0; --count) windows_.emplace_back(/*max_size=*/64, /*common_target=*/400ms, /*seed=*/windows_.size());
+    for (; count > 0; --count)
+      windows_.emplace_back(/*max_size=*/64, /*common_target=*/400ms, /*seed=*/windows_.size());
   }
 
   Measurement run_for(Duration duration) {
