@@ -86,7 +86,8 @@ so the operator is refused once more.
 A command finds the catalog through `.crossflow/catalog` of any store. Tenants get no SQL login. They ask a ground node's socket, or `releases serve` with a token. I first
 fell back to the default socket by itself, but that can belong to a satellite or another fleet, so the tenant names it.
 
-Two faults appeared only in the existing system tests: a grant missed the area in which small files start, and on PostgreSQL a node refused commands in its first moments.
+Three faults appeared only in the existing system tests. A grant missed the area in which small files start. On PostgreSQL, a node refused commands in its first moments. And I had assumed
+that commands need no journal, but a restore then undid a withdrawal, and the command ran. Each command and withdrawal now cancels a derived file ID, which the journal replays.
 
 ## What remains
 
@@ -103,11 +104,10 @@ I classified them by their failing line, and read only some:
 
 In order:
 
-1. Journal withdrawals. A restore of the catalog undoes them unnoticed, where the old store was refused until an adoption (`GroundRecords::record_event` does nothing for a catalog).
-2. The migration must import `deliveries/*.finished` (with `repetitions`), products, `delivery-starts`, mount records, `commands/*`, entitlements and old cursor files, which are refused now.
-3. Move `simulate-faults`' delivery trial and its six planted defects to `DeliveryScheduler`, which runs inline with `thread_count = 0`. Destinations there need `write_directly()`.
-4. Delete `ground/releases` (keep `store_access` and `hang_monitor`), `ledger_records.cpp`, `maintenance_scheduler`, `backend_records.cpp`, the ledger half of `Runner`, and the restore handling of `CommandLog`.
+1. The migration must import `deliveries/*.finished` (with `repetitions`), products, `delivery-starts`, mount records, `commands/*`, entitlements and old cursor files, which are refused now.
+2. Move `simulate-faults`' delivery trial and its six planted defects to `DeliveryScheduler`, which runs inline with `thread_count = 0`. Destinations there need `write_directly()`.
+3. Delete `ground/releases` (keep `store_access` and `hang_monitor`), `ledger_records.cpp`, `maintenance_scheduler`, `backend_records.cpp`, the ledger half of `Runner`, and the restore handling of `CommandLog`.
    Then give commands a table of their own, which ends their limits of size.
-5. With two copies or a retired store, `CatalogReader::parse_release()` and the `store_id` of a queued delivery must follow the content.
-6. Small things. A second process that is killed after the first has finished leaves its hidden staged copy, which the old expiry removed. A kill between the start of a multipart upload and its record
+4. With two copies or a retired store, `CatalogReader::parse_release()` and the `store_id` of a queued delivery must follow the content.
+5. Small things. A second process that is killed after the first has finished leaves its hidden staged copy, which the old expiry removed. A kill between the start of a multipart upload and its record
    leaves an empty upload. `--follow` exits if the catalog is down or not yet created at its start. A year of entitlements is parsed slot by slot. The backlog has no route. The ARM build has not linked libpq yet.

@@ -204,7 +204,6 @@ def test_delivery_removes_nothing_from_the_store_of_another_catalog(site):
     assert read_tree(site.directory / "store" / TENANT) == {}
 
 
-@pytest.mark.xfail(strict=True, reason="no journal records a withdrawal")
 def test_restore_of_the_catalog_undoes_no_withdrawal(fleet):
     with PostgresServer() as server:
         fleet.catalog = server.uri

@@ -1,3 +1,4 @@
+#include <algorithm>
 #include <set>
 
 #include "fleet/operations/record_store.hpp"
@@ -56,6 +57,17 @@ class CatalogRecords final : public RecordStore {
     return {};
   }
 
+  Result<bool> has_event(const std::string& name) override {
+    const FileKey key = get_event_key(name);
+    ASSIGN_OR_RETURN(
+        const auto rows,
+        read_rows({"SELECT EXISTS (SELECT 1 FROM files WHERE tenant = $1 AND file_id = $2 AND outcome <> 'lost')"
+                   " FROM catalog_state WHERE is_recovered = 1",
+                   {key.tenant, key.file_id}}));
+    if (rows.empty()) return make_recovery_error();
+    return rows[0][0] != 0;
+  }
+
  private:
   /// '0' follows '/' in ASCII.
   static Statement select_children(std::string_view action, const std::string& directory) {
@@ -84,6 +96,11 @@ class CatalogRecords final : public RecordStore {
 };
 
 }  // namespace
+
+FileKey get_event_key(std::string name) {
+  std::ranges::replace(name, '/', '-');
+  return {"crossflow-history-events", std::move(name)};
+}
 
 Result<> access_catalog_records(Database& database, const RecordAccessor& access) {
   CatalogRecords records(database);

@@ -28,6 +28,22 @@ std::size_t estimate_stored_bytes(const CommandRecord& record) {
          sizeof(std::uint64_t) * record.blocking_ids.size();
 }
 
+/// Withdraws the commands of a restored log whose withdrawal it has lost.
+Result<> restore_withdrawals(std::vector<CommandRecord>& records, RecordStore& store) {
+  std::set<std::uint64_t> final_ids;
+  for (const CommandRecord& record : records) {
+    if (is_final(record.state)) final_ids.insert(record.command.id);
+  }
+  for (CommandRecord& record : records) {
+    if (final_ids.contains(record.command.id)) continue;
+    ASSIGN_OR_RETURN(const bool is_withdrawn, store.has_event(get_event_name(kWithdrawalEvent, record.command.id)));
+    if (!is_withdrawn) continue;
+    record.state = CommandState::Withdrawn;
+    record.document.clear();
+  }
+  return {};
+}
+
 }  // namespace
 
 /// The data of one job. Its copy of the position is discarded after a failure.
@@ -194,6 +210,8 @@ Result<> CommandTable::run_exchange(Exchange& exchange) const {
       record ? exchange.records.push_back(std::move(*record)) : exchange.update.errors.push_back(record.error());
     }
   }
+  if (exchange.update.is_complete && !exchange.records.empty())
+    RETURN_IF_ERROR(access_store_(std::bind_front(restore_withdrawals, std::ref(exchange.records))));
   if (exchange.update.has_appended && !exchange.local_records.empty()) {
     for (const std::string& path : local_paths_) std::ignore = environment_.file_system.remove_path(path);
     std::ignore = environment_.file_system.remove_path(environment_.state_directory + kLocalDirectory);  // If empty.

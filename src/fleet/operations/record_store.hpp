@@ -5,7 +5,7 @@
 #include <optional>
 #include <vector>
 
-#include "base/core/error.hpp"
+#include "base/naming/names.hpp"
 
 namespace crossflow {
 
@@ -29,6 +29,9 @@ class RecordStore {
   virtual Result<> remove_directory(const std::string& directory) = 0;
   /// Makes the records that are visible in `directory` durable, whoever created them.
   virtual Result<> sync_records(const std::string& /*directory*/) { return {}; }
+  /// Returns whether the event `name` was confirmed, even if a restore has removed the records that preceded it. A
+  /// store that is refused after such a restore need not tell.
+  virtual Result<bool> has_event(const std::string& /*name*/) { return false; }
   /// While this ID stays the same, a lost record may return by a restore that is in progress. nullopt if restores are
   /// atomic.
   virtual Result<std::optional<std::uint64_t>> read_store_id() { return std::nullopt; }
@@ -38,6 +41,13 @@ using RecordAccessor = std::function<Result<>(RecordStore&)>;
 /// Runs a function on the fleet's records. Blocking and thread-safe. Fails if their store is refused, or if it may have
 /// been absent while the function ran.
 using StoreAccess = std::function<Result<>(const RecordAccessor&)>;
+
+inline constexpr std::string_view kWithdrawalEvent = "withdrawal";
+inline std::string get_event_name(std::string_view kind, std::uint64_t command_id) {
+  return fmt::format("{}/{:016x}", kind, command_id);
+}
+/// A catalog's event is the cancellation of this file ID, because the stores' journals record that.
+FileKey get_event_key(std::string name);
 
 /// The table `documents`. A call fails with Unavailable until a ground node has accepted the database as its catalog.
 Result<> access_catalog_records(Database& database, const RecordAccessor& access);

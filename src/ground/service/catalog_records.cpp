@@ -16,19 +16,23 @@ constexpr Duration kOpeningTimeout = 2s;
 
 class CatalogGroundRecords final : public GroundRecords {
  public:
-  CatalogGroundRecords(std::shared_ptr<Database> database, const Credentials& credentials)
-      : maintenance_(database, std::to_string(credentials.get_identity().id)) {
+  CatalogGroundRecords(std::shared_ptr<Database> database, DeliveryStore& store, const Credentials& credentials)
+      : store_(store), maintenance_(database, std::to_string(credentials.get_identity().id)) {
     catalog_->database = std::move(database);
   }
 
   Result<> access_records(const RecordAccessor& access) override {
     // The API answers before the node has opened its catalog, which must not refuse a command.
     while (!has_opened_ && TimePoint::clock::now() < opening_deadline_) {
-      const auto probe = [](RecordStore& records) { return records.has_entry("").map([](bool) {}); };
+      const auto probe = [](RecordStore& records) { return records.has_event("").map([](bool) {}); };
       if (access_catalog_records(*catalog_->database, probe)) has_opened_ = true;
       if (!has_opened_) std::this_thread::sleep_for(20ms);
     }
     return access_catalog_records(*catalog_->database, access);
+  }
+
+  Result<> record_event(const std::string& name) override {
+    return store_.cancel_file({get_event_key(name)}).map([](const LedgerRecord&) {});
   }
 
   Result<std::vector<LedgerRecord>> read_final_records(const FileKey& key) override {
@@ -93,6 +97,7 @@ class CatalogGroundRecords final : public GroundRecords {
   }
 
   const std::shared_ptr<OpenCatalog> catalog_ = std::make_shared<OpenCatalog>();
+  DeliveryStore& store_;
   CatalogMaintenance maintenance_;
   const TimePoint opening_deadline_ = TimePoint::clock::now() + kOpeningTimeout;
   std::atomic<bool> has_opened_ = false;
@@ -100,9 +105,9 @@ class CatalogGroundRecords final : public GroundRecords {
 
 }  // namespace
 
-std::unique_ptr<GroundRecords> make_catalog_records(std::shared_ptr<Database> database,
+std::unique_ptr<GroundRecords> make_catalog_records(std::shared_ptr<Database> database, DeliveryStore& store,
                                                     const Credentials& credentials) {
-  return std::make_unique<CatalogGroundRecords>(std::move(database), credentials);
+  return std::make_unique<CatalogGroundRecords>(std::move(database), store, credentials);
 }
 
 }  // namespace crossflow

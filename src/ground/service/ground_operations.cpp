@@ -59,7 +59,8 @@ void cancel_in_ledger(StoreSupervisor& stores, const commands::Command& command,
 }
 
 std::unique_ptr<GroundRecords> open_ground_records(StoreSupervisor& stores, const RoleEnvironment& environment) {
-  if (stores.get_database()) return make_catalog_records(stores.get_database(), environment.node.credentials);
+  if (stores.get_database())
+    return make_catalog_records(stores.get_database(), stores.get_store(), environment.node.credentials);
   return make_ledger_records(stores.get_store(), environment.configuration.store.locations,
                              environment.node.credentials);
 }
@@ -91,8 +92,7 @@ struct GroundOperations::State {
   }
 
   std::function<Result<>()> make_history_call(std::string_view event, std::uint64_t command_id) {
-    return std::bind_front(&GroundRecords::record_event, ground_records.get(),
-                           fmt::format("{}/{:016x}", event, command_id));
+    return std::bind_front(&GroundRecords::record_event, ground_records.get(), get_event_name(event, command_id));
   }
 
   /// Records the event of a command that was confirmed after its submission had ended. Runs on the node's thread.
@@ -294,7 +294,7 @@ struct GroundOperations::State {
     std::ignore = synchronize_log();
     RETURN_IF_ERROR(
         tasks.await_callback<void>([&](auto finish, TimePoint now) { queue.withdraw_command(id, finish, now); }));
-    if (const Result<> recorded = store_caller.run_call(make_history_call("withdrawal", id)); !recorded)
+    if (const Result<> recorded = store_caller.run_call(make_history_call(kWithdrawalEvent, id)); !recorded)
       return make_error(ErrorCode::Unavailable, "the withdrawal is not confirmed: {}", recorded.error().message);
     return get_record(id).map(encode_command).map(make_json_response);
   }

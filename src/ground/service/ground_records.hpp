@@ -16,7 +16,7 @@ class GroundRecords {
   /// As StoreAccess.
   virtual Result<> access_records(const RecordAccessor& access) = 0;
   /// Makes the ground nodes refuse a restored store whose command log lacks the event `name`.
-  virtual Result<> record_event(const std::string& /*name*/) { return {}; }
+  virtual Result<> record_event(const std::string& name) = 0;
   /// Returns the published releases and the cancellations of a file ID. An empty `key.tenant` selects all tenants.
   virtual Result<std::vector<LedgerRecord>> read_final_records(const FileKey& key) = 0;
   /// The number of ledgers, which fail independently.
@@ -31,7 +31,9 @@ class GroundRecords {
   virtual void poll(const FleetSnapshot& fleet, const EntitlementSample& entitlements) = 0;
 };
 
-std::unique_ptr<GroundRecords> make_catalog_records(std::shared_ptr<Database> database, const Credentials& credentials);
+/// `store` must outlive the result.
+std::unique_ptr<GroundRecords> make_catalog_records(std::shared_ptr<Database> database, DeliveryStore& store,
+                                                    const Credentials& credentials);
 /// For stores that have their own ledgers. `store` and `credentials` must outlive the result.
 std::unique_ptr<GroundRecords> make_ledger_records(DeliveryStore& store, const std::vector<std::string>& locations,
                                                    const Credentials& credentials);
