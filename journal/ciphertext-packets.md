@@ -3,13 +3,13 @@
 ## Problem
 
 A relay decrypted each symbol into its own buffer, and encrypted it into another. If the source has [encrypted the stream](end-to-end-encryption.md), a relay need not write the payload at all.
-The target was twice the rate of a541ae8 on one core. **It is missed: the link layer relays 1.2 times as much, and only for ciphertext, which no source makes yet.**
+The target was twice the rate of a541ae8 on one core. **It is missed: the link layer relays 1.2 to 1.4 times as much, and only for ciphertext, which no source makes yet.**
 
 ## Why 0.3.0 was slower than eda05ab
 
 One file took 7.2 to 7.5 Gbit/s against 8.1 to 9.1, at the same CPU time. A trace showed no stored segment for the first second, and a backtrace showed `fallocate()`. Since 3b8541e, a directory store
 allocates a whole file before its first segment, under a lock. On the benchmark's RAM disk that clears 2 GB. Meanwhile the backlog grew to 800 MB, and the ground received a third less, probably because of the page faults.
-The relay figure drains into the same store, so I assume the same cause. A store with a catalog omits that allocation on a RAM disk with enough room.
+The relay figure drains into the same store, so I assume the same cause. A store with a catalog omits that allocation on a RAM disk with enough room, and its trace has no stall.
 I had first suspected the backhaul's congestion control, but its capacity estimate was the same in both versions.
 
 ## The study
@@ -55,7 +55,13 @@ Three alternating runs on an idle 32-core EPYC guest, 61c784b (the code of a541a
 | A real relay on one core | 1.56, 1.50, 1.73; 5.2, 5.6, 4.7 | 1.42, 1.52, 1.57; 5.9, 5.6, 5.3 | |
 | `hop_cost.py`: 80 satellites at 450 Mbit/s | 3.67, 3.33, 3.73 | 3.53, 3.53, 3.68 | |
 
-Only the first two rows differ by more than the noise. Most runs on four cores, and all across veth, left the relay's cores partly idle, so their rates show another limit, which I did not trace.
+Only the CPU times of the first two rows differ by more than the noise. Across veth, the relay's core was partly idle, so those rates show another limit, which I did not trace.
+
+**The runs near 7 Gbit/s on four cores were a fault of the benchmark.** Its source also used the credit that is kept for express data. The relay's queue then never shrank, held five sixths of the buffer, and left too little for sending.
+With that corrected, and in the same way on another idle guest, the relay reached 15.7, 15.2 and 14.8 Gbit/s on four cores, and 16.0, 15.1 and 14.5 with ciphertext. That equals the old code's one good run, and is half of the target.
+On one core, ciphertext reached 7.4, 8.1 and 8.3. Giving queued symbols no weight in the credit pool raised the first figures by 8%, but made those with ciphertext unsteady, so I left it.
+
+**The full-size run is unchanged,** at 3.0 CPU s/GB for each of 7.5 hops, against a target of 1.5. With polls every 1 ms it is 4.3, so the cost of a wake-up matters more there than that of a byte.
 
 ## What gained nothing
 
@@ -85,7 +91,7 @@ In the fleet, a handoff has 18 symbols, a send 24 and a wake-up 52. Five sixths 
 ## What remains
 
 1. Finish [end-to-end encryption](end-to-end-encryption.md). Until then no real packet has type `0x27`.
-2. Trace the limit near 7 Gbit/s of `relay_rate 4`. Look at the links' capacity and at the ends' threads first.
+2. Check whether a full queue also starves the send account of a real relay: its memory reaches the whole buffer in `chain_rates.py`. Trace the low rates across veth.
 3. Lanes, which replace both pipelines and the cooperative pool. A lane owns a socket, a key, packet numbers, a `HandoffSender`, a `HandoffReceiver` and its `SymbolSlot`s, and a hash of the generation selects it.
    The queue, credit, quotas and congestion control stay on the node's thread, and exchange only batch descriptors with it. A lane should handle a run of packets of one handoff in one step: it then
    parses one header, and needs no `DataPacket` or `DeferredPacket`, which are a large part of the 28%. The simulator polls lanes in index order.
