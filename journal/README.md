@@ -113,6 +113,7 @@ its paths; [the manual](../README.md#manual) describes today's. [`bugs`](bugs/) 
 - [The whole fleet on one machine](one-machine.md)
 - [Many machines](many-machines.md)
 - [Slow machines in the testbed, and the full-size procedure](slow-machines.md)
+- [Late polls on real machines](late-polls.md)
 - [Packed datagrams between the hosts of an emulation](packed-datagrams.md)
 - [The largest and fastest fleets](long-simulations.md)
 - [Testing allocation on random fleets](random-fleets.md)

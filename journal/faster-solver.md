@@ -80,7 +80,7 @@ Random fleets and the tests are not scaled, so they keep the interval that their
 | The same with rounds of at least 100 ms, not 200 | .827 | 288 |
 | 1 ms, scaled summaries, and the new order of files | .865 | 476 |
 
-So the 0.80 of that scenario was mostly the testbed's. `emulate` selects 5 ms for its links, so a real run needs `--poll-interval-ms 1` to behave as flight nodes do.
+So the 0.80 of that scenario was mostly the testbed's. An unscaled `emulate` [now polls every millisecond too](late-polls.md).
 
 With `core_slowdown = 5`, 3,000 satellites now have an efficiency of .936 and a worst share of .882 ([all results](file-order.md#results)). 6,000 were not simulated.
 
@@ -90,6 +90,6 @@ With `core_slowdown = 5`, 3,000 satellites now have an efficiency of .936 and a 
    within the plan's border quotas, raised .15 to .76 with compact domains. It cost .03 with a fast solver, and never ran with faults, partitions or minimum rates.
    A domain's round should add its own term to `estimate_solver_time`.
 2. Pricing and potential updates are about equal parts of the simplex. A link's second arc and a tenant's later tiers need no pricing until the earlier arc is saturated, which could halve the first.
-3. Make `emulate` poll every millisecond when it is not scaled, and let `simulate-fleets` draw the interval and `core_slowdown`. Their fleets and limits were calibrated at 10 ms.
+3. Let `simulate-fleets` draw the interval and `core_slowdown`. Their fleets and limits were calibrated at 10 ms.
 4. Solver versions split the shares. A coordinator could keep the previous version's costs until all announce the new one, but only if both ran the same simplex, which holds from this version on.
 5. `MinCutSolver` remains for minimum rates and for the scorer.

@@ -70,7 +70,7 @@ its configuration has no key that a541ae8 would refuse. The bound takes the lowe
 - **The baseline uses today's launcher** with `--node-executable`, so both versions get the same clients, checks and scores.
 - **A quarter of the speed** is a real-time process on each core that takes 15 ms of every 20. It took 76% of its host. Twelve ordinary busy loops take an unknown part, which depends on the victims' thread counts.
 - **No barrier ends a run.** A dead host would make all others wait for its timeout. The servers stay until the next run or `stop` ends them.
-- **Nodes poll every 5 ms,** as in the earlier runs. In the simulator, 1 ms raises the worst share from 0.83 to 0.865. It also sends up to five times the datagrams, and tunnels already took up to 19% of the cores.
+- **Nodes first polled every 5 ms,** as in the earlier runs, and [now poll every 1 ms](late-polls.md). In the simulator, 1 ms raises the worst share from 0.83 to 0.865. It also sends up to five times the datagrams, and tunnels already took up to 19% of the cores.
 
 ### The question for five real machines
 

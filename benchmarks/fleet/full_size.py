@@ -20,8 +20,6 @@ from place_nodes import place_nodes, read_rows
 ROOT = Path(__file__).resolve().parents[2]
 BINARY = os.environ.get("CROSSFLOW_BINARY", ROOT / "build/release/crossflow")
 SIMULATION_SCALE = 0.02
-# A real node's 1 ms gives fairer shares, but up to five times the datagrams, which tunnels between hosts must carry.
-POLL_INTERVAL_MS = 5
 START_DELAY_S = 50  # The hosts submit the onboard files in this time.
 MAX_HOST_BYTES = 12e9
 MAX_POWER_LOSS_BYTES = 6e9
@@ -47,8 +45,7 @@ def prepare_run(options: argparse.Namespace) -> int:
         subprocess.run([sys.executable, writer, directory, str(options.seed), options.scenario], check=True)
         shutil.copytree(Path(directory, f"seed{options.seed}", options.scenario), scenario)
         simulated = Path(directory, "simulated")
-        run_crossflow("simulate", scenario, "--scale", SIMULATION_SCALE, "--no-payload", "--output", simulated,
-                      "--poll-interval-ms", POLL_INTERVAL_MS)  # fmt: skip
+        run_crossflow("simulate", scenario, "--scale", SIMULATION_SCALE, "--no-payload", "--output", simulated)
         for name in ("summary.json", "time_table.md"):
             shutil.copy(simulated / name, output / f"simulated_{name}")
         hosts = place_nodes(simulated, options.host_count - 1, MAX_HOST_BYTES * SIMULATION_SCALE)
@@ -73,7 +70,6 @@ def prepare_run(options: argparse.Namespace) -> int:
     write_rows(output / "faults/faults.csv", ("at_s", "node", "action", "duration_s"), *faults)
     plan = {"host_count": options.host_count, "ground_host_count": settings["ground_nodes"], "slow_host": 0, **outages}
     plan |= {"start_delay_s": START_DELAY_S, "end_s": settings["duration_s"] + settings["drain_s"]}
-    plan |= {"poll_interval_ms": POLL_INTERVAL_MS}
     plan |= {"max_host_bytes": max(host_bytes.values()), "power_loss_bytes": host_bytes[power_loss_host]}
     (output / "plan.json").write_text(json.dumps(plan, indent=2))
     return 0

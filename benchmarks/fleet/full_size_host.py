@@ -151,10 +151,11 @@ def run_host(options: argparse.Namespace) -> int:
     command += [work_directory / "store", prepared / ("faults" if options.faults else "scenario"), "--quiet"]
     command += ["--output", work_directory / "part", "--placement", prepared / "placement.csv"]
     command += ["--keys", prepared / "keys", "--start-time", start_time, "--pack-bytes", options.pack_bytes]
-    command += ["--poll-interval-ms", options.poll_interval_ms or plan["poll_interval_ms"]]
     command += ["--sample-program", "minio", "--sample-program", "postgres"]
     if options.faults and options.host_index == plan["power_loss"]["host"]:
         command += ["--keep-files"] + ["--resume"] * options.resume
+    if options.poll_interval_ms:
+        command += ["--poll-interval-ms", options.poll_interval_ms]
     if options.node_executable:
         command += ["--node-executable", options.node_executable.resolve()]
     if options.postgresql:
@@ -177,7 +178,7 @@ def main() -> None:
     run.add_argument("--host-index", type=int, required=True)
     run.add_argument("--result", type=Path, required=True, help="the .tar.xz file for `full_size.py summarize`")
     run.add_argument("--pack-bytes", type=int, default=0, help="see `crossflow emulate --help`")
-    run.add_argument("--poll-interval-ms", type=float, help="default: that of the prepared simulation")
+    run.add_argument("--poll-interval-ms", type=float, help="see `crossflow emulate --help`")
     run.add_argument("--node-executable", type=Path, help="see `crossflow emulate --help`")
     run.add_argument("--postgresql", type=Path, help="use a catalog, served by the programs in this directory")
     run.add_argument("--faults", action="store_true")

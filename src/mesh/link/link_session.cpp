@@ -74,6 +74,7 @@ LinkSession::LinkSession(const LinkSettings& settings, Role role, SessionKeys ke
       feedback_scheduler_(settings.poll_interval, now),
       handoff_receiver_(std::in_place, settings, observer, counters),
       sealer_(settings.port, std::move(keys.send_cipher), counters),
+      queue_target_(settings.poll_interval, now),
       pacer_(select_queue_target(settings.poll_interval), now),
       control_pacer_(select_queue_target(settings.poll_interval) / 2, now),
       handoff_sender_(std::in_place, settings, sealer_, counters),
@@ -337,8 +338,7 @@ void LinkSession::update_schedule(TimePoint now) {
 
   const std::size_t queued_packets = handoff_sender_->get_queued_packets();
   const std::size_t sendable_packets = get_sendable_packets(now);
-  // Waiting for a fifth of the queue to drain makes the bursts large on a fast link.
-  TimePoint send_time = pacer_.get_send_time() + pacer_.get_queue_target() / 5;
+  TimePoint send_time = pacer_.get_send_time() + queue_target_.get_refill_time();
   ready_time_ = pacer_.get_send_time() + static_cast<Duration::rep>(queued_packets) * packet_time;
   if (const Pacer* pacer = get_controller().get_pacer()) {
     const ByteCount queued_bytes = queued_packets * settings_.symbol_format.get_datagram_bytes();
@@ -352,6 +352,8 @@ void LinkSession::update_schedule(TimePoint now) {
     status_.is_usable = false;
   if (sendable_packets > 0) wake_time_ = std::min(wake_time_, send_time);
   if (sendable_packets < queued_packets) ready_time_ = std::max(ready_time_, now + liveness_.get_feedback_timeout());
+  // A backhaul has no terminal, and its longer bursts would overflow a queue that other traffic shares.
+  if (!is_backhaul_) pacer_.set_queue_target(queue_target_.update_target(wake_time_, capacity_.get_link_rate(), now));
 }
 
 void LinkSession::request_probe() {

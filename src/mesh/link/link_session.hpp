@@ -93,6 +93,7 @@ class LinkSession final : public Session {
   std::optional<HandoffReceiver> handoff_receiver_;  // Always set; replaced in each epoch.
 
   PacketSealer sealer_;
+  AdaptiveQueueTarget queue_target_;
   Pacer pacer_;          // All packets.
   Pacer control_pacer_;  // All control packets. Messages wait for this one, and not for pacer_.
   SentPacketLog sent_packets_;

@@ -135,7 +135,10 @@ void add_paths(const Deployment& deployment, NodeIndex node, const NodeSettings&
 
 ConfigurationWriter::ConfigurationWriter(const Deployment& deployment, const ProtocolOptions& protocol)
     : deployment_(deployment) {
-  std::vector<NodeSettings> settings = derive_node_settings(deployment.scenario, protocol, WallTime());
+  ProtocolOptions options = protocol;
+  // Only a scaled run gives up a real node's timing to save CPU time (journal/late-polls.md).
+  if (deployment.scenario.scale >= 1 && !options.poll_interval) options.poll_interval = NodeSettings{}.poll_interval;
+  std::vector<NodeSettings> settings = derive_node_settings(deployment.scenario, options, WallTime());
   const std::vector<std::vector<PortLink>> port_links = derive_port_links(deployment.scenario);
   for (const NodeIndex node : deployment.local_nodes) {
     // The minimum size of an S3 part does not scale.
