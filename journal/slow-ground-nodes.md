@@ -73,12 +73,15 @@ shared congestion window halving to 19 Mbit/s. The slow link's repairs then took
 
 So against a slow receiver the bypass does more than steering, which is what cures slow writes.
 
+**Small files leave a node without weight.** In two traced seeds, 11 of the 12 slowest had left in the first 0.3 s, before any verdict, and half waited for a bypass at 4 s. A small file that is
+unconfirmed 300 ms after its first query now moves. The table's p99 became 4.1, 3.1 and 2.8 s. On three further seeds, 11.0, 4.9 and 1.2 s became 6.3, 4.9 and 1.2.
+Moving only on a report without progress gave 6.4, 3.3 and 2.5 s for the table's seeds, because a full socket holds the queries too.
+
 **Wrong guess:** a request of its own every 400 ms is free. It shifted a marginal test on an uplink of 8 kbit/s, so such a request now also needs 4 MiB of data since the last.
 
 ## What remains
 
-1. The p99 of 5 to 10 s above. In two traced seeds, 11 of the 12 slowest files left in the first 0.3 s, before any verdict, and half waited for a bypass at 4 s. A source could move an unfinished
-   small file as soon as its node's weight is 0. After a move, the repair also waits for three timeouts if the new owner shows progress.
+1. The p99 still exceeds 5 s on one of those six seeds. After a move, the repair waits for three timeouts if the new owner shows progress.
 2. After a bypass, one unstriped file of up to 1 GB can fill half of the buffer again before the weight falls. Striping each file while any weight is reduced would bound that.
 3. Each station raises the fault by itself, so one slow node gives 40 of them. The fleet's status should merge them.
 4. A region with one ground node has nothing to compare it with, and keeps using it.

@@ -49,8 +49,12 @@ std::vector<GroundAddress> GroundSteering::list_likely_addresses(GroundAddress a
   return addresses;
 }
 
+bool GroundSteering::is_avoided(GroundAddress address, TimePoint now) const {
+  return now < expiry_time_ && find_owner(address).second == 0;
+}
+
 bool GroundSteering::is_owner_replaced(GroundAddress address, NodeId reporter, TimePoint now) const {
-  return now < expiry_time_ && find_owner(address).second == 0 && find_owner(address).first != reporter;
+  return is_avoided(address, now) && find_owner(address).first != reporter;
 }
 
 const GroundSteering::Weight& GroundSteering::find_owner(GroundAddress address) const {

@@ -24,7 +24,9 @@ class GroundSteering {
   [[nodiscard]] GroundAddress steer_address(GroundAddress address, bool is_small_file, TimePoint now) const;
   /// Returns the keys, one for each node, to which an earlier process has most likely steered `address`.
   [[nodiscard]] std::vector<GroundAddress> list_likely_addresses(GroundAddress address, TimePoint now) const;
-  /// True if `address` belongs to a node without weight, and `reporter` has answered in its place.
+  /// True if `address` belongs to a node without weight.
+  [[nodiscard]] bool is_avoided(GroundAddress address, TimePoint now) const;
+  /// As is_avoided(), if `reporter` has answered instead of that node.
   [[nodiscard]] bool is_owner_replaced(GroundAddress address, NodeId reporter, TimePoint now) const;
 
  private:

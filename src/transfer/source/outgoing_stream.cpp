@@ -18,6 +18,8 @@ constexpr Duration kKeepAliveInterval = 60s;
 constexpr int kTimeoutsDespiteProgress = 3;
 /// A header that other symbols have overtaken by this time is sent again during the first pass. It costs one symbol.
 constexpr Duration kHeaderTimeout = 2s;
+/// A small file leaves a ground node without weight that has not confirmed it this long after the first query.
+constexpr Duration kSlowNodeTimeout = 300ms;
 /// The shortest query intervals of an urgent file (journal/path-redundancy.md). Most express files need no query.
 constexpr Duration kUrgentQueryInterval = 50ms;
 constexpr Duration kUrgentExpressQueryInterval = 150ms;
@@ -111,6 +113,7 @@ GroundAddress OutgoingStream::write_query(status_format::StreamQuery& query, Tim
   query.set_stream_id(source_->stream_id);
   query.set_is_urgent(is_urgent_ && !is_express_);
   query.set_needs_original_masks(context_.coding->needs_original_masks());
+  leave_slow_node(now);
   const GroundAddress destination = is_probing() ? probed_addresses_[probe_index_++] : destination_;
   if (probe_index_ < probed_addresses_.size()) return destination;
   probe_index_ = 0;
@@ -192,6 +195,17 @@ void OutgoingStream::queue_repairs(TimePoint store_query_time, TimePoint now) {
     queue_deficit(index, BatchKind::Repair);
   }
   context_.repair_timeout.record_speculative_repair(tenant_, speculative_count, now);
+}
+
+// Sending a small file again costs less than waiting for a slow node, whose queue can hold the queries too.
+void OutgoingStream::leave_slow_node(TimePoint now) {
+  if (!is_express_ || !is_first_pass_sent_ || queued_count_ > 0 || has_revoked_progress()) return;
+  first_query_time_ = first_query_time_.value_or(now);
+  if (now < std::max(last_deadline_, *first_query_time_) + kSlowNodeTimeout ||
+      !context_.steering.is_avoided(destination_, now) || get_confirmed_bytes() == source_->layout.content.length)
+    return;
+  destination_ = context_.steering.steer_address({static_cast<std::uint32_t>(source_->stream_id)}, is_express_, now);
+  revocation_time_ = report_time_ = now;  // The answers to earlier queries no longer count.
 }
 
 // The ground can attribute no symbol without the header in row 0, and a slow first pass can last for minutes.

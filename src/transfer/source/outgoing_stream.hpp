@@ -66,6 +66,7 @@ class OutgoingStream {
     bool is_repaired = false;
   };
 
+  void leave_slow_node(TimePoint now);
   void repeat_missing_header();
   void queue_deficit(std::size_t index, BatchKind kind);
   void queue_rows(std::size_t index, std::uint16_t repair_seed, std::uint64_t row_mask, BatchKind kind);
@@ -99,7 +100,8 @@ class OutgoingStream {
   bool has_report_from_other_node_ = false;
   OptionalTime revocation_time_;  ///< When a report last showed less than the previous one, or came from another node.
   OptionalTime query_time_;
-  TimePoint report_time_;  ///< When the query of the last report was sent.
+  OptionalTime first_query_time_;  ///< After the first pass of a small file.
+  TimePoint report_time_;          ///< When the query of the last report was sent.
   std::optional<NodeId> reporter_;
   bool has_recent_progress_ = false;
   TimePoint progress_time_;  ///< The report_time_ of the last report that showed progress.

@@ -102,6 +102,17 @@ TEST(SlowGroundNodeTest, RestartedSatelliteFindsTheSegmentsThatItHadSteered) {
   EXPECT_LT(static_cast<double>(sent_symbols * SymbolFormat().get_symbol_bytes()), 1.05 * 48e6);
 }
 
+TEST(SlowGroundNodeTest, SmallFilesThatWaitForASlowReceiverMoveBeforeTheStationBypassesIt) {
+  TestScenario scenario = make_steady_scenario();
+  scenario.transfers.resize(30);
+  scenario.relay_buffer_bytes = 64 << 20;
+  scenario.slow_faults = {{0, 1000, /*is_store=*/false, scenario.get_ground_node(0), {.receive_rate = 1_mbps}}};
+  for (int index = 0; index < 12; ++index) scenario.add_file(0, 300'000);
+  const RunRecord record = Simulation(scenario, make_setup(scenario)).finish_run();
+  ASSERT_TRUE(has_kept_promises(record));
+  for (const Delivery& delivery : record.deliveries) EXPECT_LT(delivery.acknowledged_s.value(), 4);
+}
+
 TEST(SlowGroundNodeTest, StartedStreamsOfASlowReceiverDoNotBlockTheStation) {
   TestScenario scenario = make_steady_scenario();
   scenario.relay_buffer_bytes = 2 << 20;
