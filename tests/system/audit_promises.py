@@ -12,9 +12,11 @@ import sys
 import tempfile
 from collections import Counter
 from collections.abc import Callable
+from contextlib import suppress
 from dataclasses import asdict
 from pathlib import Path
 
+from audit.catalog_run import record_catalog_run
 from audit.checks import find_violations
 from audit.command_checks import find_command_violations
 from audit.command_run import record_command_run
@@ -26,7 +28,8 @@ from local_fleet import LocalFleet, create_fleet
 
 def save_evidence(fleet: LocalFleet, history: History) -> None:
     output_directory = Path(tempfile.mkdtemp(prefix="crossflow-audit-"))
-    shutil.copytree(fleet.directory, output_directory, dirs_exist_ok=True, ignore=shutil.ignore_patterns("*.sock"))
+    with suppress(shutil.Error):  # Sockets and tombstones cannot be copied.
+        shutil.copytree(fleet.directory, output_directory, dirs_exist_ok=True)
     (output_directory / "history.jsonl").write_text("".join(json.dumps(asdict(event)) + "\n" for event in history))
     print(f"The history, logs and disks are in {output_directory}")
 
@@ -62,8 +65,14 @@ def main() -> int:
     parser.add_argument("--skip-shares", action="store_true", help="omit the 70 s measurement of the tenants' shares")
     parser.add_argument("--only-shares", action="store_true", help="run only that measurement")
     parser.add_argument("--only-commands", action="store_true", help="check only commands and the release log")
+    parser.add_argument("--only-catalog", choices=["sqlite", "postgres"], help="check only the faults of a catalog")
+    parser.add_argument("--bucket", action="store_true", help="with --only-catalog, add a bucket and a delivery")
     arguments = parser.parse_args()
     seed, interval_s = arguments.seed, arguments.fault_interval
+    if arguments.only_catalog:
+        has_postgres = arguments.only_catalog == "postgres"
+        return 0 if audit_run(lambda fleet: record_catalog_run(fleet, seed, arguments.duration, has_postgres,
+                                                               arguments.bucket)) else 1
     has_passed = True
     if not arguments.only_shares and not arguments.only_commands:
         has_passed &= audit_run(lambda fleet: record_fault_run(fleet, seed, arguments.duration, interval_s))

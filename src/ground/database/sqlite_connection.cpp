@@ -16,8 +16,19 @@ int wait_for_lock(void* /*context*/, int attempt_count) {
   return attempt_count < kLockTimeout / kRetryInterval ? 1 : 0;
 }
 
+/// The backup API, and so the command .restore, can replace a database that is open. It increments schema_version.
 void get_incarnation(sqlite3_context* context, int /*argument_count*/, sqlite3_value** /*arguments*/) {
-  sqlite3_result_text(context, static_cast<const char*>(sqlite3_user_data(context)), -1, SQLITE_STATIC);
+  sqlite3_stmt* statement = nullptr;
+  int code = sqlite3_prepare_v2(sqlite3_context_db_handle(context), "PRAGMA schema_version", -1, &statement, nullptr);
+  if (code == SQLITE_OK) code = sqlite3_step(statement);
+  if (code == SQLITE_ROW) {
+    const std::string text =
+        fmt::format("{}/{}", static_cast<const char*>(sqlite3_user_data(context)), sqlite3_column_int64(statement, 0));
+    sqlite3_result_text(context, text.c_str(), -1, SQLITE_TRANSIENT);
+  } else {
+    sqlite3_result_error_code(context, code);
+  }
+  sqlite3_finalize(statement);
 }
 
 ErrorCode convert_code(int code) {

@@ -8,13 +8,19 @@ namespace {
 using cursors::LogCursor;
 
 /// Moves each position before the releases that the recoveries since the cursor's epoch may have renumbered.
-Result<> advance_epoch(const CatalogReader& catalog, LogCursor& cursor) {
+/// The result must not show the length of another log than that of `selected_tenant`.
+Result<> advance_epoch(const CatalogReader& catalog, const std::optional<std::string>& selected_tenant,
+                       LogCursor& cursor) {
   if (cursor.lineage_id() != catalog.get_lineage_id()) {
     cursor.clear_positions();
   } else if (cursor.epoch() > catalog.get_epoch()) {
     return make_error(ErrorCode::Unavailable, "the cursor is newer than the catalog, which a ground node must recover");
   } else if (cursor.epoch() < catalog.get_epoch()) {
     for (auto& [tenant, position] : *cursor.mutable_positions()) {
+      if (selected_tenant && tenant != *selected_tenant) {
+        position.set_sequence(0);
+        continue;
+      }
       ASSIGN_OR_RETURN(const auto rows,
                        catalog.read_rows({"SELECT MIN(COALESCE(last_sequence, 0)) FROM epochs"
                                           " LEFT JOIN cursor_limits ON tenant = $1"
@@ -63,7 +69,7 @@ Result<ReleasePage> read_log_page(const CatalogReader& catalog, const ReleaseQue
                               return entry.second.sequence() >= 0;
                             });
                    }));
-  RETURN_IF_ERROR(advance_epoch(catalog, cursor));
+  RETURN_IF_ERROR(advance_epoch(catalog, filter.tenant, cursor));
   // An age such as 1h gives a later time in each run, which must not skip what has arrived between the runs.
   const std::int64_t start_time = to_unix_microseconds(filter.period.start_time);
   if (query.cursor.empty() || (start_time > 0 && start_time < cursor.start_time())) cursor.set_start_time(start_time);

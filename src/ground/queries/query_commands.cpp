@@ -129,6 +129,7 @@ Result<> run_verify_command(const CatalogAddress& address, const ReleaseOptions&
       signers[index] = verify_release(page.releases[index]);
       return Result<>();
     });
+    std::set<std::string> checked_locations;
     for (std::size_t index = 0; index < signers.size(); ++index) {
       const ListedRelease& release = page.releases[index];
       if (!signers[index] && signers[index].error().code == ErrorCode::NotFound) {
@@ -136,6 +137,8 @@ Result<> run_verify_command(const CatalogAddress& address, const ReleaseOptions&
         if (is_lost && source->read_release(release.record.key.file)) continue;  // It was released again.
         // The store cannot tell a loss from a removal by the tenant, so only the caller can accept one.
         if (options.skips_removed || options.output_directory) {
+          if (!is_lost && checked_locations.insert(release.store_location).second)
+            RETURN_IF_ERROR(source->check_store(release));
           ++removed_count;
           continue;
         }

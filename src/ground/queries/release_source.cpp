@@ -4,6 +4,7 @@
 #include <thread>
 
 #include "base/core/field_parser.hpp"
+#include "ground/catalog/recovery.hpp"
 #include "ground/database/schema.hpp"
 #include "ground/queries/release_api.hpp"
 #include "ground/queries/usage_query.hpp"
@@ -31,6 +32,16 @@ class CatalogSource final : public ReleaseSource {
   Result<std::string> read_usage(const std::optional<std::string>& tenant, Period period) override {
     ASSIGN_OR_RETURN(const CatalogReader reader, catalog_->start_query());
     return query_usage(reader, tenant, period, /*includes_entitlements=*/true).map(encode_usage_response);
+  }
+
+  Result<> check_store(const ListedRelease& release) override {
+    ASSIGN_OR_RETURN(const CatalogState state, read_catalog_state(*catalog_->database));
+    ASSIGN_OR_RETURN(BlobStore* const store, catalog_->stores.get_store(release.store_location));
+    std::optional<EntryName> latest_entry;
+    const Result<> result =
+        crossflow::check_store(*catalog_->database, *store, state.stores.at(release.record.store_index), latest_entry);
+    if (result) return {};
+    return make_error(ErrorCode::Unavailable, "store {}: {}", release.store_location, result.error().message);
   }
 
  private:

@@ -16,6 +16,9 @@ class ReleaseSource {
   virtual Result<ListedRelease> read_release(const FileKey& key) = 0;
   /// Returns a result of encode_usage_response().
   virtual Result<std::string> read_usage(const std::optional<std::string>& tenant, Period period) = 0;
+  /// Fails if the store of `release` is another one than the catalog names, or is restored. An absent file is then no
+  /// evidence of its removal. A tenant cannot read the records that show this.
+  virtual Result<> check_store(const ListedRelease& /*release*/) { return {}; }
 };
 
 /// Where the options of a command lead.

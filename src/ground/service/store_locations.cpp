@@ -30,7 +30,8 @@ Result<> authorize_creation(const NodeConfiguration& configuration, const std::s
 std::string get_catalog_pointer(const std::string& catalog, const std::string& store) {
   if (is_postgres_uri(catalog)) {
     const std::string uri = std::regex_replace(catalog, std::regex("^([^/]*//[^:@/]*):[^@/]*@"), "$1@");
-    return std::regex_replace(uri, std::regex("([?&])(ssl)?password=[^&]*&?"), "$1");
+    // libpq also decodes the name of a parameter, so a name with % may be that of a password.
+    return std::regex_replace(uri, std::regex("([?&])(((ssl)?password|[^=&]*%[^=&]*)=[^&]*&?)+"), "$1");
   }
   // A relative path stays right in a copy of the store.
   const std::filesystem::path path = std::filesystem::path(catalog).lexically_relative(store);

@@ -1,0 +1,137 @@
+"""An operator's mistakes with a catalog and its stores cause an error, and never a wrong answer or a leak."""
+
+import shutil
+import subprocess
+from urllib.parse import quote, urlencode
+
+import pytest
+from audit.catalog_run import copy_database
+from local_fleet import TENANT, run_crossflow, wait_until
+from postgres_server import PostgresServer
+from test_catalog_recovery import Site, remove_database
+from test_tenant_delivery import TenantFixture
+
+
+@pytest.fixture
+def site(fleet):
+    fleet.catalog = str(fleet.directory / "catalog.db")
+    return TenantFixture(fleet)
+
+
+@pytest.fixture
+def pair(fleet):
+    """Two ground nodes, with releases in both of their stores."""
+    created = Site(fleet, fleet.directory / "catalog.db")
+    fleet.start_nodes()
+    while not all((store / TENANT).exists() for store in created.stores):
+        release_next_file(created)
+    return created
+
+
+def release_next_file(pair):
+    pair.submit_file(pair.file_count)
+    pair.file_count += 1
+    wait_until(lambda: pair.get_receipt_count() == pair.file_count)
+
+
+def back_up_catalog(site):
+    copy_database(site.directory / "catalog.db", site.directory / "backup")
+
+
+def restore_catalog(site):
+    """Leaves the ground node stopped."""
+    site.ground.stop()
+    remove_database(site)
+    shutil.copy(site.directory / "backup", site.directory / "catalog.db")
+
+
+def restart_ground(ground, **store_settings):
+    ground.stop()
+    ground.settings["store"] = ground.settings["store"] | store_settings
+    ground.start()
+
+
+def test_restore_into_an_open_sqlite_catalog_loses_no_release(site):
+    site.send_file("before")
+    back_up_catalog(site)
+    site.send_file("after")
+    copy_database(site.directory / "backup", site.directory / "catalog.db")
+    site.send_file("new")
+    assert sorted(site.run_releases("list")) == ["after", "before", "new"]
+
+
+def test_fetch_from_swapped_stores_fails(fleet, pair):
+    pair.stop_grounds()
+    first, second = pair.stores
+    temporary = first.rename(fleet.directory / "temporary")
+    second.rename(first)
+    temporary.rename(second)
+    arguments = "releases", "fetch", "--ca", "keys/ca.crt", "--output", "copies", "--store", first
+    assert "was created as store" in run_crossflow(*arguments, cwd=fleet.directory, exit_code=4).stderr
+
+
+def test_fetch_from_a_restored_store_fails(site):
+    site.send_file("before")
+    site.ground.stop()
+    subprocess.run(["cp", "-a", "store", "backup"], cwd=site.directory, check=True)
+    site.ground.start()
+    site.send_file("after")
+    site.ground.stop()
+    shutil.rmtree(site.directory / "store")
+    (site.directory / "backup").rename(site.directory / "store")
+    arguments = "releases", "fetch", "--ca", "keys/ca.crt", "--output", "copies"
+    assert "it is restored" in site.run_command(*arguments, exit_code=4).stderr
+
+
+def test_cursor_reveals_nothing_about_another_tenant(site):
+    site.source.settings["tenants"].append({"name": "weather"})
+    site.source.stop()
+    site.source.start()
+    site.send_file("own")
+    site.source.run_client("send", "--tenant", "weather", "--wait", "--name", "foreign", "-", input="foreign")
+    target = f"/v1/releases?order=log&tenant={TENANT}&cursor="
+    cursor = site.ground.send_request("GET", target).json["cursor"]
+    restart_ground(site.ground)
+    site.send_file("later")
+
+    def read_position(tenant):
+        """Returns the response's cursor for one that has the position of TENANT under the name `tenant`."""
+        page = site.ground.send_request("GET", target + cursor.replace(TENANT.encode().hex(), tenant.encode().hex()))
+        entries = bytes.fromhex(page.json["cursor"]).partition(tenant.encode())[2]
+        return entries[:2 + entries[1]]
+
+    assert read_position("weather") == read_position("unknown")
+
+
+def test_password_stays_in_the_configuration(fleet):
+    with PostgresServer() as server:
+        parameters = "password=SECRET&sslpassword=SECRET&pass%77ord=SECRET&connect_timeout=5"
+        fleet.catalog = f"postgresql://crossflow:SECRET@{server.address}/postgres?{parameters}"
+        site = TenantFixture(fleet)
+        site.send_file("scene")
+        assert site.run_releases("list") == ["scene"]
+        server.kill_process()
+        wait_until(site.ground.get_faults)
+        texts = [site.ground.send_request("GET", target).text for target in ("/v1/node", "/v1/stores", "/v1/releases")]
+        texts.append(run_crossflow("releases", "list", "--catalog", fleet.catalog, exit_code=4).stderr)
+        site.ground.stop()
+    assert "SECRET" not in "".join(texts)
+    paths = [path.name for path in fleet.directory.rglob("*") if path.is_file() and b"SECRET" in path.read_bytes()]
+    assert paths == ["ground.toml"]
+    assert "connect_timeout=5" in (fleet.store_directory / ".crossflow/catalog").read_text()
+
+
+def test_unusual_names_and_metadata_stay_text_in_postgres(fleet):
+    names = ["'", '"', "\\", "\\x00", "\\u0000", "$1", "$$;--", "%_", "\uffff", "\U0001f600", "x" * 255]
+    with PostgresServer() as server:
+        fleet.catalog = server.uri
+        site = TenantFixture(fleet)
+        for index, text in enumerate([*names, "a\0b", "\n", "\x1b[2J", "x" * 500]):
+            name, metadata = text if text in names else "name", {f"metadata.{text}": text}
+            parameters = {"tenant": TENANT, "file_id": f"file-{index}", "name": name} | metadata
+            response = site.source.send_request("POST", "/v1/transfers?" + urlencode(parameters, quote_via=quote), "x")
+            assert response.status == 201, response.text
+            wait_until(lambda: site.source.get_report()["spool"]["files"] == 0)
+            page = site.ground.send_request("GET", "/v1/releases?" + urlencode(metadata, quote_via=quote)).json
+            assert [(release["name"], release["metadata"]) for release in page["releases"]] == [(name, {text: text})]
+        site.ground.stop()
