@@ -144,7 +144,8 @@ void OutgoingStream::handle_report(const status_format::StreamReport& report, No
         set_rank(index, report.rank_runs(run + 1), ground_node, now);
         if (generations_[index].rank > 0 && !is_generation_complete(index) &&
             mask_index < report.original_masks_size()) {
-          generations_[index].original_mask = report.original_masks(mask_index++);
+          generations_[index].missing_original_mask =
+              make_low_mask(source_->layout.get_generation_size(index)) & ~report.original_masks(mask_index++);
         }
       }
     }
@@ -238,12 +239,11 @@ bool OutgoingStream::is_overdue(TimePoint deadline, bool is_loss_expected, TimeP
 void OutgoingStream::queue_deficit(std::size_t index, BatchKind kind) {
   const Generation& generation = generations_[index];
   const std::size_t size = source_->layout.get_generation_size(index);
-  const DeficitRows rows = context_.coding->select_rows(
-      {.missing_count = size - generation.rank,
-       .is_whole = generation.rank == 0,
-       .missing_original_mask = generation.original_mask == 0 ? 0 : make_low_mask(size) & ~generation.original_mask,
-       .is_repair = kind == BatchKind::Repair,
-       .is_express = is_express_});
+  const DeficitRows rows = context_.coding->select_rows({.missing_count = size - generation.rank,
+                                                         .is_whole = generation.rank == 0,
+                                                         .missing_original_mask = generation.missing_original_mask,
+                                                         .is_repair = kind == BatchKind::Repair,
+                                                         .is_express = is_express_});
   queue_rows(index, 0, generation.rank == 0 ? make_low_mask(size) : rows.original_mask, kind);
   for (std::size_t mixture_count = rows.mixture_count; mixture_count > 0;) {
     const std::size_t count = std::min(mixture_count, kMaxGenerationSymbols);
@@ -292,7 +292,7 @@ void OutgoingStream::set_rank(std::size_t index, std::size_t rank, NodeId ground
   }
   total_rank_ = total_rank_ - generation.rank + rank;
   generation.rank = static_cast<std::uint8_t>(rank);
-  generation.original_mask = 0;
+  generation.missing_original_mask = 0;
 }
 
 bool OutgoingStream::may_repair_early(TimePoint now) const {

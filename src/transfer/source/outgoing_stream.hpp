@@ -58,8 +58,8 @@ class OutgoingStream {
  private:
   struct Generation {
     TimePoint deadline;  ///< The latest of its sent symbols.
-    /// CodingMode::None only: the originals that have arrived, or 0 if the report omitted them.
-    std::uint64_t original_mask = 0;
+    /// CodingMode::None only: the originals that have not arrived, or 0 if the report omitted them.
+    std::uint64_t missing_original_mask = 0;
     std::uint16_t first_pass_count = 0;  ///< Symbols sent before any repair.
     std::uint16_t queued_count = 0;
     std::uint8_t rank = 0;

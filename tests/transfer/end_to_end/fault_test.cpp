@@ -287,6 +287,17 @@ TEST(CorruptionTest, ResendsSegmentUnderNewEpochAfterBitFlipAnywhereInFirstSymbo
   EXPECT_EQ(network.release_counts.size(), 200);
 }
 
+TEST(CorruptionTest, RetransmissionRepairsAGenerationThatHoldsOnlyAFalseMixture) {
+  TransferNetwork network({.sender = {.make_baseline_coding = kBaselines.get_source_coding(CodingMode::None)}});
+  network.batch_filter = [count = 0](SymbolBatch& batch) mutable -> std::optional<Duration> {
+    if (batch.header.block.generation_index != 1 || ++count > 8) return 0s;
+    batch.header.block.repair_seed = 1;
+    return count == 1 ? std::optional(0s) : std::nullopt;  // The first pass has eight batches.
+  };
+  EXPECT_TRUE(network.deliver_file(network.submit_file({.size = 200'000})));
+  EXPECT_EQ(network.sum_counter(&ReceiverCounters::corrupt_segments), 1);
+}
+
 TEST(CorruptionTest, RecoversFromInconsistentBatchHeaders) {
   const std::function<void(BlockKey&)> corruptions[] = {
       [](BlockKey& block) { block.generation_size = 0; },  [](BlockKey& block) { block.generation_size = 63; },
