@@ -19,11 +19,11 @@ class StallDetector {
     writes_.push_back({content_store_index, latency});
   }
 
-  /// `duration` is that of a write that is still running.
-  [[nodiscard]] bool is_stalled(std::size_t content_store_index, Duration duration) const {
+  /// `duration` is that of a write that is still running, in an unknown store if `content_store_index` is nullopt.
+  [[nodiscard]] bool is_stalled(std::optional<std::size_t> content_store_index, Duration duration) const {
     int slow_excess = 0;
     for (const Write& write : writes_) {
-      if (write.content_store_index != content_store_index) slow_excess += 3 * write.latency > duration ? 1 : -1;
+      if (!content_store_index || write.content_store_index != content_store_index) slow_excess += 3 * write.latency > duration ? 1 : -1;
     }
     return duration >= kMinStallDuration && slow_excess <= 0;
   }

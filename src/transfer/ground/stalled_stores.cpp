@@ -11,6 +11,24 @@ const FileKey* find_file(const SegmentTask& task) {
 
 }  // namespace
 
+void StoreScheduler::hedge_stalled_batches(TimePoint now) {
+  std::vector<RunningJob> stalled_jobs;
+  for (const auto& [id, running] : running_jobs_) {
+    const SegmentJob& job = *running.job;
+    if (job.segment_class == SegmentClass::SingleSegment && stalls_.is_stalled(std::nullopt, now - job.start_time) &&
+        std::ranges::none_of(job.tasks, &SegmentTask::is_hedged))
+      stalled_jobs.push_back(running);
+  }
+  // The first call continues. The catalog decides between the two as it does between two nodes.
+  for (const auto& [job, queue] : stalled_jobs) {
+    end_segment_job(*queue, *job, {}, now);
+    for (SegmentTask task : job->tasks) {
+      task.is_hedged = true;
+      queue->add_task(std::move(task));
+    }
+  }
+}
+
 void StoreScheduler::report_stalled_stores(TimePoint now, WallTime wall_time) {
   std::map<std::size_t, std::set<FileKey>> stalled_files;  // By content store index.
   for (const auto& [id, running] : running_jobs_) {

@@ -130,6 +130,13 @@ void StoreScheduler::add_query(StoreQuery query) {
 }
 
 void StoreScheduler::poll(TimePoint now, WallTime wall_time, bool has_large_backlog) {
+  if (slow_store_check_time_.value_or(TimePoint::max()) <= now) {
+    update_slow_stores(now);
+    if (has_store_choice()) {
+      hedge_stalled_batches(now);
+      report_stalled_stores(now, wall_time);
+    }
+  }
   for (std::size_t index = 0; index < queues_.size(); ++index) {
     StoreQueues& queues = queues_[index];
     monitor_.poll_store(index, has_large_backlog && queues.has_segments(), now);
@@ -143,10 +150,6 @@ void StoreScheduler::poll(TimePoint now, WallTime wall_time, bool has_large_back
     while (queues.commits.can_start_job()) start_query_job(index, queues.commits, now, wall_time);
   }
   monitor_.start_probes(now);
-  if (slow_store_check_time_.value_or(TimePoint::max()) <= now) {
-    update_slow_stores(now);
-    if (has_store_choice()) report_stalled_stores(now, wall_time);
-  }
   check_conservation();
 }
 

@@ -104,7 +104,9 @@ class StoreScheduler {
   void handle_store_change(std::size_t store_index, TimePoint now);
   void check_conservation() const;
   void update_slow_stores(TimePoint now);
-  // These two are in stalled_stores.cpp.
+  // These three are in stalled_stores.cpp.
+  /// Starts a stalled batch of small files once more, so that it goes to another store.
+  void hedge_stalled_batches(TimePoint now);
   void report_stalled_stores(TimePoint now, WallTime wall_time);
   /// Starts the waiting and running segments of `files` again in their new stores.
   void requeue_moved_files(const std::set<FileKey>& files, TimePoint now);

@@ -3,6 +3,7 @@
 
 #include <gtest/gtest.h>
 
+#include <cmath>
 #include <list>
 #include <vector>
 
@@ -22,7 +23,7 @@ class StoreModel {
 
   void add_nodes(std::size_t count) {
     for (; count > 0; --count)
-      windows_.emplace_back(/*max_size=*/64, /*common_target=*/400ms, /*seed=*/windows_.size());
+      windows_.emplace_back(/*max_size=*/64, common_target, /*seed=*/windows_.size());
   }
 
   Measurement run_for(Duration duration) {
@@ -33,10 +34,10 @@ class StoreModel {
         for (WriteWindow& window = windows_[index]; window.get_start_time().value_or(TimePoint::max()) <= now_;) {
           window.record_segment(/*file_hash=*/1, segment_count_++);
           window.start_write(now_);
-          writes_.push_back({index, now_});
+          writes_.push_back({index, now_, from_seconds(-std::log(1 - random_.draw_fraction()) * to_seconds(mean_jitter))});
         }
       }
-      const auto is_running = [&](const Write& write) { return now_ >= write.start_time + latency; };
+      const auto is_running = [&](const Write& write) { return now_ >= write.start_time + latency + write.jitter; };
       const auto running_count = static_cast<double>(std::ranges::count_if(writes_, is_running));
       measurement.mean_running_count += running_count * to_seconds(kStep) / to_seconds(duration);
       writes_.remove_if([&](Write& write) {
@@ -52,15 +53,19 @@ class StoreModel {
 
   double writes_per_second;
   Duration latency;
+  Duration mean_jitter{};  ///< Of an exponential addition to the latency.
+  Duration common_target = 400ms;
 
  private:
   struct Write {
     std::size_t node_index = 0;
     TimePoint start_time;
+    Duration jitter;
     double progress = 0;
   };
 
   TimePoint now_{1000s};
+  Random random_{1};
   std::uint32_t segment_count_ = 0;
   std::vector<WriteWindow> windows_;
   std::list<Write> writes_;
@@ -95,6 +100,17 @@ TEST(WriteWindowTest, VerySlowStoreStaysBusy) {
     store.add_nodes(node_count);
     store.run_for(3min);
     EXPECT_GT(store.run_for(3min).writes_per_second, 0.95) << node_count;
+  }
+}
+
+TEST(WriteWindowTest, VaryingLatencyBelowTheTargetCostsNoThroughput) {
+  for (const std::size_t node_count : {1, 32}) {
+    StoreModel store(kStoreRate, 250ms);
+    store.mean_jitter = 200ms;
+    store.common_target = 600ms;
+    store.add_nodes(node_count);
+    store.run_for(10s);
+    EXPECT_GT(store.run_for(30s).writes_per_second, 0.95 * kStoreRate) << node_count;
   }
 }
 
