@@ -60,3 +60,4 @@ def test_file_leaves_a_stalled_store_before_its_requests_fail(proxy, tmp_path, s
         fleet.start_nodes()
         source.send_files("--wait", "--timeout", "50", path)
         assert proxy.stalled and fleet.nodes["ground"].get_report()["receiver"]["store_errors"] == 0
+        proxy.stalled["store"] = None  # The node's stop waits for the stalled calls.
