@@ -14,7 +14,8 @@ void SlowStoreDetector::update_delays(const std::map<std::size_t, StoreDelay>& d
   }
   slow_indices_ = std::move(slow_indices);
   // A few stores that are the only ones in use say nothing about the node.
-  is_node_suspected_ = 2 * delayed_count > delays.size() && delayed_count >= std::min<std::size_t>(4, store_count_ / 2 + 1);
+  is_node_suspected_ =
+      2 * delayed_count > delays.size() && delayed_count >= std::min<std::size_t>(4, store_count_ / 2 + 1);
 }
 
 void SlowStoreDetector::add_faults(const std::vector<std::string>& store_names,

@@ -23,7 +23,8 @@ class StallDetector {
   [[nodiscard]] bool is_stalled(std::optional<std::size_t> content_store_index, Duration duration) const {
     int slow_excess = 0;
     for (const Write& write : writes_) {
-      if (!content_store_index || write.content_store_index != content_store_index) slow_excess += 3 * write.latency > duration ? 1 : -1;
+      if (!content_store_index || write.content_store_index != content_store_index)
+        slow_excess += 3 * write.latency > duration ? 1 : -1;
     }
     return duration >= kMinStallDuration && slow_excess <= 0;
   }

@@ -22,8 +22,7 @@ class StoreModel {
       : writes_per_second(initial_writes_per_second), latency(initial_latency) {}
 
   void add_nodes(std::size_t count) {
-    for (; count > 0; --count)
-      windows_.emplace_back(/*max_size=*/64, common_target, /*seed=*/windows_.size());
+    for (; count > 0; --count) windows_.emplace_back(/*max_size=*/64, common_target, /*seed=*/windows_.size());
   }
 
   Measurement run_for(Duration duration) {
@@ -34,7 +33,8 @@ class StoreModel {
         for (WriteWindow& window = windows_[index]; window.get_start_time().value_or(TimePoint::max()) <= now_;) {
           window.record_segment(/*file_hash=*/1, segment_count_++);
           window.start_write(now_);
-          writes_.push_back({index, now_, from_seconds(-std::log(1 - random_.draw_fraction()) * to_seconds(mean_jitter))});
+          writes_.push_back(
+              {index, now_, from_seconds(-std::log(1 - random_.draw_fraction()) * to_seconds(mean_jitter))});
         }
       }
       const auto is_running = [&](const Write& write) { return now_ >= write.start_time + latency + write.jitter; };
