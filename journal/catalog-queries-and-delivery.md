@@ -63,6 +63,10 @@ both back together, and the delivery's position needs no epoch. Each store, size
 it costs only local calls: a test crashes before and after every write to the catalog, with a tenant that takes files, and each arrives once. For a bucket, that proof is a multipart upload, with three
 requests and a second probe of the path. Objects up to 16 MiB now take one conditional PUT. If the process dies before it records that, and the tenant takes the object
 meanwhile, it arrives again. The old design asked an operator in such cases; three of its expected failures now pass, and so does the one about a hung removal.
+My first version chose the path anew if the object was absent. The PUT of a killed process can arrive just after that check, so the retry now keeps its path.
+
+A review found that each restore added a copy under a fallback name: 23,068 copies of 15,983 releases in its run, and files that failed for good once all three names were taken.
+A release from before the last recovery now accepts an occupied path that has its content. Two such files with the same name and content can therefore share one copy.
 
 `benchmarks/releases/measure_delivery.py`, with MinIO at 30 ms and every file compared:
 
@@ -110,4 +114,4 @@ In order:
    Then give commands a table of their own, which ends their limits of size.
 4. With two copies or a retired store, `CatalogReader::parse_release()` and the `store_id` of a queued delivery must follow the content.
 5. Small things. A second process that is killed after the first has finished leaves its hidden staged copy, which the old expiry removed. A kill between the start of a multipart upload and its record
-   leaves an empty upload. `--follow` exits if the catalog is down or not yet created at its start. A year of entitlements is parsed slot by slot. The backlog has no route. The ARM build has not linked libpq yet.
+   leaves an empty upload. `--follow` exits if the catalog is down or not yet created at its start, which makes two tests flaky that start it together with the node. A year of entitlements is parsed slot by slot. The backlog has no route.

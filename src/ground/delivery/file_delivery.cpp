@@ -63,9 +63,17 @@ Result<bool> FileDelivery::copy_file(DeliveryRow& delivery) {
     PathReservation path;
     if (delivery.state == DeliveryState::Waiting) {
       auto opened = stores_.open_release(delivery.release);
-      if (!opened && opened.error().code == ErrorCode::NotFound) return adopt_earlier_copy(delivery, opened.error());
-      ASSIGN_OR_RETURN(content, std::move(opened));
-      ASSIGN_OR_RETURN(path, paths_.select_path(*targets_.destination, delivery.release.record));
+      if (!opened && opened.error().code != ErrorCode::NotFound) return tl::make_unexpected(opened.error());
+      if (!opened) opened.error().message += "; if the tenant has had the file, use --abandon";
+      auto selected = opened.and_then(
+          [&](const auto&) { return paths_.select_path(*targets_.destination, delivery.release.record); });
+      ASSIGN_OR_RETURN(const auto earlier_copy, find_earlier_copy(delivery, selected));
+      if (earlier_copy) {
+        RETURN_IF_ERROR(discard_copy(delivery.copy));
+        return table_.set_state(delivery, DeliveryState::Published, *earlier_copy);
+      }
+      ASSIGN_OR_RETURN(path, std::move(selected));
+      content = std::move(*opened);
       ASSIGN_OR_RETURN(const bool is_staged, stage_copy(delivery, *path, *content));
       if (!is_staged) return false;
     } else {
@@ -80,15 +88,19 @@ Result<bool> FileDelivery::copy_file(DeliveryRow& delivery) {
   return true;
 }
 
-Result<bool> FileDelivery::adopt_earlier_copy(DeliveryRow& delivery, const Error& absence) {
+Result<std::optional<DeliveryCopy>> FileDelivery::find_earlier_copy(const DeliveryRow& delivery,
+                                                                    const Result<PathReservation>& free_path) const {
+  // Otherwise a file with the same name and content is another release, or the copy that --again should repeat.
+  if (!delivery.precedes_epoch || delivery.repetition_count > 0) return std::nullopt;
+  if (!free_path && free_path.error().code != ErrorCode::NotFound && free_path.error().code != ErrorCode::Conflict)
+    return std::nullopt;
   Destination& destination = *targets_.destination;
   for (const std::string& path : list_candidate_paths(delivery.release.record)) {
+    if (free_path && path == **free_path) break;
     ASSIGN_OR_RETURN(const bool has_copy, destination.has_content(path, *delivery.release.record.release));
-    if (!has_copy) continue;
-    RETURN_IF_ERROR(discard_copy(delivery.copy));
-    return table_.set_state(delivery, DeliveryState::Published, {destination.get_location(), path});
+    if (has_copy) return DeliveryCopy{destination.get_location(), path};
   }
-  return make_error(ErrorCode::NotFound, "{}; if the tenant has had the file, use --abandon", absence.message);
+  return std::nullopt;
 }
 
 Result<bool> FileDelivery::stage_copy(DeliveryRow& delivery, const std::string& path, File& content) {
@@ -142,8 +154,16 @@ Result<bool> FileDelivery::expose_copy(const DeliveryRow& delivery, File* conten
     ASSIGN_OR_RETURN(const CopyOutcome outcome, destination.publish_copy(copy.path, copy.handle));
     if (outcome == CopyOutcome::Published) return true;
     RETURN_IF_ERROR(discard_copy(copy));
-  } else if (content != nullptr) {
-    ASSIGN_OR_RETURN(const bool is_written, destination.write_directly(copy.path, *content, release));
+  } else {
+    // A request of an earlier try may still arrive. At the same path, only one of the two can succeed.
+    std::unique_ptr<File> reopened;
+    if (content == nullptr) {
+      ASSIGN_OR_RETURN(const bool is_occupied, destination.has_path(copy.path));
+      if (is_occupied) return destination.has_content(copy.path, release);
+      ASSIGN_OR_RETURN(reopened, stores_.open_release(delivery.release));
+    }
+    ASSIGN_OR_RETURN(const bool is_written,
+                     destination.write_directly(copy.path, reopened ? *reopened : *content, release));
     if (is_written) return true;
   }
   // The file at the path may come from an earlier try, or from a request whose reply was lost.

@@ -37,14 +37,16 @@ class FileDelivery {
  private:
   // These return false if another process has changed the row.
   Result<bool> copy_file(DeliveryRow& delivery);
-  /// For a file that the store lacks. A restored catalog can have lost its delivery, which preceded its removal.
-  Result<bool> adopt_earlier_copy(DeliveryRow& delivery, const Error& absence);
   Result<bool> stage_copy(DeliveryRow& delivery, const std::string& path, File& content);
   /// Leaves the state Published, or Waiting if the copy is refused or gone. `content` is null for an earlier try's
   /// copy.
   Result<bool> publish_copy(DeliveryRow& delivery, File* content);
   Result<bool> record_publication(DeliveryRow& delivery);
 
+  /// Looks for the result of a delivery that a restored catalog has lost, at the paths that precede `free_path`. That
+  /// is an error if the store lacks the file, or if no path is free.
+  Result<std::optional<DeliveryCopy>> find_earlier_copy(const DeliveryRow& delivery,
+                                                        const Result<PathReservation>& free_path) const;
   /// Returns whether the destination has had the file.
   Result<bool> expose_copy(const DeliveryRow& delivery, File* content);
 

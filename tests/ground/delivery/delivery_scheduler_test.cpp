@@ -210,6 +210,24 @@ TEST_P(DeliverySchedulerTest, RestoredCatalogFindsTheCopiesOfRemovedFiles) {
   EXPECT_THAT(taken_contents, ElementsAre("first", "second"));
 }
 
+TEST_P(DeliverySchedulerTest, RestoresAddNoCopyButEqualFilesEachGetOne) {
+  for (const char* file_id : {"same", "other"}) {
+    LedgerRecord record = TestCatalog::make_record({tenant, "same"});
+    record.key.file.file_id = file_id;
+    catalog.add_release(record, "same");
+  }
+  add_file("different", "same");
+  catalog.run_write({{"UPDATE files SET session_id = $1", {std::uint64_t{1} << 32}}});
+  for (int count = 0; count < 4; ++count) {
+    require_value(run_process(catalog.database));
+    catalog.run_write({{"DELETE FROM deliveries"}, {"DELETE FROM delivery_tenants"}});
+    catalog.start_epoch();
+  }
+  EXPECT_THAT(failures, IsEmpty());
+  take_files();
+  EXPECT_THAT(taken_contents, ElementsAre("different", "same", "same"));
+}
+
 TEST_P(DeliverySchedulerTest, EmptyMountPointOfStoreSkipsNoRemoval) {
   add_file("scene", "scene");
   require_value(run_process(catalog.database));
