@@ -4,6 +4,7 @@ import random
 import shutil
 import signal
 import sqlite3
+import subprocess
 import threading
 import time
 from collections import Counter
@@ -159,6 +160,30 @@ def test_lost_catalog_is_rebuilt_only_by_a_command(fleet, sqlite_site):
         adopt_stores(site.grounds[1])
 
 
+def test_copy_of_a_store_gives_no_receipt_for_an_absent_file(fleet, sqlite_site):
+    site = sqlite_site
+    fleet.start_nodes()
+    for number in range(2):
+        site.submit_file(number)
+    wait_until(lambda: site.get_receipt_count() == 2)
+    site.stop_grounds()
+    # A backup of a running store has copied the tenant's directory before the second release, and the journal after it.
+    for store in site.stores:
+        subprocess.run(["cp", "--archive", store, fleet.directory / "copy"], check=True)
+        shutil.rmtree(store)
+        (fleet.directory / "copy").rename(store)
+        shutil.rmtree(store / TENANT / "file-1", ignore_errors=True)
+    fleet.start_nodes()
+    for number in range(2):
+        site.submit_file(number)
+    site.wait_for_fault(site.grounds[0], f"cannot tell whether {TENANT}/file-1")
+    wait_until(lambda: site.source.get_report()["spool"]["files"] == 1)
+    run_crossflow("store", "resolve", "--socket", site.grounds[0].socket_path, "--as", "lost", f"{TENANT}/file-1")
+    wait_until(lambda: site.source.get_report()["spool"]["files"] == 0)
+    site.take_releases()
+    assert (site.release_counts, site.wrong_files) == (Counter(range(2)), [])
+
+
 def test_new_files_avoid_an_unmounted_store(fleet, sqlite_site):
     site = sqlite_site
     with site.run_load():
@@ -223,6 +248,27 @@ def test_ground_nodes_with_separate_catalogs_are_refused(fleet, sqlite_site):
     wait_until(lambda: all((store / ".crossflow/catalog").exists() for store in site.stores))
     with site.run_load():
         site.wait_for_fault(site.grounds[1], "All ground nodes must share one catalog")
+        wait_for_refused_adoption(site.grounds[1])
+
+
+def wait_for_refused_adoption(ground):
+    def is_refused():
+        response = ground.send_request("POST", "/v1/stores/adopt?create=true")
+        assert response.status != 200
+        return "another running ground node uses store" in response.text
+
+    wait_until(is_refused, interval_s=0.5)
+
+
+def test_node_without_its_volume_cannot_replace_the_store_of_the_others(fleet, sqlite_site):
+    site = sqlite_site
+    (fleet.directory / "mount-point").mkdir()
+    site.grounds[1].settings["store"]["locations"] = [site.stores[0], fleet.directory / "mount-point"]
+    site.grounds[0].start()
+    wait_until(lambda: all((store / ".crossflow/catalog").exists() for store in site.stores))
+    with site.run_load():
+        site.wait_for_fault(site.grounds[1], "holds no delivery store")
+        wait_for_refused_adoption(site.grounds[1])
 
 
 @pytest.mark.parametrize("has_catalog", [False, True])

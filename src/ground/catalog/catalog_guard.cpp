@@ -64,6 +64,11 @@ bool CatalogGuard::is_closed() const {
   return fault_ || std::ranges::all_of(slots_, [](const Slot& slot) { return is_conflict(slot.fault); });
 }
 
+bool CatalogGuard::has_store_fault() const {
+  const std::lock_guard lock(mutex_);
+  return std::ranges::any_of(slots_, [](const Slot& slot) { return slot.fault.has_value(); });
+}
+
 void CatalogGuard::record_head(const StoreRow& store, const EntryName& entry) {
   if (entry.number == 0 || store.may_lack_session(get_session_id(entry.session))) return;
   const std::lock_guard lock(mutex_);
@@ -98,13 +103,18 @@ void CatalogGuard::set_store_fault(std::size_t store_index, const Result<>& resu
   ++version_;
 }
 
-auto CatalogGuard::refresh_state() -> Result<StatePointer> {
-  std::unique_lock lock(mutex_);
+KnownStores CatalogGuard::combine_known_stores() const {
   KnownStores known = known_;
-  // `known` lacks the heads from before this node's first link. An unused identity says nothing.
+  // It lacks the heads from before this node's first link. An unused identity says nothing.
   for (const auto& [identity, heads] : heads_) {
     if (!heads.empty()) merge_known_stores(known, {{identity, heads}});
   }
+  return known;
+}
+
+auto CatalogGuard::refresh_state() -> Result<StatePointer> {
+  std::unique_lock lock(mutex_);
+  const KnownStores known = combine_known_stores();
   const WallTime now = wall_time_;
   const std::uint64_t urgent_count = urgent_count_;
   needs_check_ = false;
@@ -167,7 +177,7 @@ Result<> CatalogGuard::check_store(std::size_t store_index) {
   lock.unlock();
   // The mutex is not held, so that the check delays no release.
   Result<> result = crossflow::check_store(database_, *settings_.locations[store_index].store,
-                                           (*state)->stores[store_index], latest_entry);
+                                           (*state)->stores[store_index], latest_entry, /*answers_challenge=*/true);
   if (result && (*state)->stores[store_index].is_skipped((*state)->epoch)) {
     result = record_epoch(database_, settings_.locations[store_index], **state, store_index);
     request_check();
@@ -300,11 +310,11 @@ Result<std::vector<std::string>> CatalogGuard::skip_failed_stores() {
 Result<std::vector<std::string>> CatalogGuard::adopt_stores(std::optional<std::size_t> store_index, bool may_create) {
   std::unique_lock open_lock(open_mutex_);
   std::unique_lock lock(mutex_);
-  KnownStores known = known_;
-  merge_known_stores(known, heads_);
+  const KnownStores known = combine_known_stores();
   const WallTime now = wall_time_;
   lock.unlock();
-  ASSIGN_OR_RETURN(const auto indices, recovery_.adopt_stores(store_index, may_create, known, now));
+  ASSIGN_OR_RETURN(const auto indices,
+                   recovery_.adopt_stores(store_index, may_create, known, now, settings_.challenge_duration));
   RETURN_IF_ERROR(refresh_state());
   open_lock.unlock();
   std::vector<std::string> locations;

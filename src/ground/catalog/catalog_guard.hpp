@@ -16,6 +16,8 @@ struct CatalogSettings {
   Clock read_clock = TimePoint::clock::now;
   /// Another node's session is closed once it has blocked a file for this long.
   Duration takeover_delay = 1s;
+  /// The real time that an adoption waits for the objection of another node. It must exceed two check intervals.
+  Duration challenge_duration = 5s;
 };
 
 struct CatalogReport {
@@ -49,7 +51,8 @@ class CatalogGuard {
   [[nodiscard]] CatalogReport get_report() const;
   /// True while no store can be used.
   [[nodiscard]] bool is_closed() const;
-  /// Increases whenever one of the three results above may have changed.
+  [[nodiscard]] bool has_store_fault() const;
+  /// Increases whenever one of the results above may have changed.
   [[nodiscard]] std::uint64_t get_version() const { return version_; }
   /// As DeliveryStore::get_closure_count().
   [[nodiscard]] std::uint64_t get_closure_count() const { return closure_count_; }
@@ -90,6 +93,8 @@ class CatalogGuard {
     std::optional<Error> fault;  // Guarded by mutex_.
   };
 
+  /// Requires mutex_.
+  [[nodiscard]] KnownStores combine_known_stores() const;
   /// Requires open_mutex_.
   Result<StatePointer> refresh_state();
   /// These require the slot's mutex.

@@ -15,7 +15,7 @@ Result<CatalogState> read_catalog_state(Database& database) {
       database.run_read(
           {{"SELECT epoch, claim_number, incarnation = get_incarnation(), is_recovered FROM catalog_state"},
            {"SELECT store_id, generation, creation_time_ms, identity_id, lineage_id, location, state = 'active',"
-            " adoption_epoch, recorded_epoch, imported_epoch FROM stores ORDER BY store_id"}}));
+            " adoption_epoch, recorded_epoch, imported_epoch, is_challenged FROM stores ORDER BY store_id"}}));
   if (results[0].rows.empty()) return make_error(ErrorCode::Corrupt, "the table catalog_state is empty");
   const SqlRow& columns = results[0].rows[0];
   CatalogState state{columns[0].get_unsigned(), columns[1].get_unsigned(), columns[2].get_integer() != 0,
@@ -29,7 +29,8 @@ Result<CatalogState> read_catalog_state(Database& database) {
                             row[6].get_integer() != 0,
                             row[7].get_unsigned(),
                             row[8].get_unsigned(),
-                            row[9].get_unsigned()});
+                            row[9].get_unsigned(),
+                            row[10].get_integer() != 0});
   }
   return state;
 }
@@ -41,9 +42,9 @@ Statement make_epoch_assertion(std::uint64_t epoch) {
 Statement make_store_update(const StoreRow& store) {
   const StoreIdentity& identity = store.identity;
   return {
-      "INSERT INTO stores VALUES ($1, $2, 'active', $3, $4, $5, $6, $7, $8, 0) ON CONFLICT (store_id) DO UPDATE SET"
+      "INSERT INTO stores VALUES ($1, $2, 'active', $3, $4, $5, $6, $7, $8, 0, 0) ON CONFLICT (store_id) DO UPDATE SET"
       " location = $2, generation = $3, creation_time_ms = $4, identity_id = $5, lineage_id = $6, adoption_epoch = $7,"
-      " recorded_epoch = $8",
+      " recorded_epoch = $8, is_challenged = 0",
       {identity.index, store.location, identity.generation, identity.creation_time_ms, identity.id, identity.lineage_id,
        store.adoption_epoch, store.recorded_epoch}};
 }

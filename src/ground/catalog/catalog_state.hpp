@@ -17,6 +17,7 @@ struct StoreRow {
   std::uint64_t adoption_epoch = 0;
   std::uint64_t recorded_epoch = 0;
   std::uint64_t imported_epoch = 0;
+  bool is_challenged = false;
 
   /// An operator has let the recovery of `epoch` go on without the store, and the store has not returned since.
   [[nodiscard]] bool is_skipped(std::uint64_t epoch) const { return imported_epoch == epoch && recorded_epoch < epoch; }

@@ -12,13 +12,13 @@ namespace {
 constexpr int kMaxOfferCount = 5;
 /// A collector leaves a claim alone for this many takeover delays, because no file waits for it.
 constexpr int kCollectionDelayFactor = 60;
-/// After an adoption, a larger file counts as intact if it has its size.
+/// In a copy of its store, a larger file counts as intact if it has its size.
 constexpr std::uint64_t kMaxHashedReleaseBytes = 1 << 30;
 
-/// The columns that follow kFileColumns are the arguments of parse_session_name(), and the entry's number.
+/// The columns that follow kFileColumns are the arguments of parse_session_name(), the entry's number and the copy ID.
 Statement make_file_query(const FileKey& key) {
   static const std::string kQuery = fmt::format(
-      "SELECT {}, node_id, files.session_id, nonce, entry_number FROM {} LEFT JOIN sessions"
+      "SELECT {}, node_id, files.session_id, nonce, entry_number, copy_id FROM {} LEFT JOIN sessions"
       " ON sessions.session_id = files.session_id WHERE tenant = $1 AND file_id = $2 AND outcome <> 'lost'",
       kFileColumns, kFileTables);
   return {kQuery, {key.tenant, key.file_id}};
@@ -186,10 +186,13 @@ Result<LedgerRecord> CatalogStore::confirm_record(const CatalogState& state, con
   RETURN_IF_ERROR(guard_.get_store_status(record.store_index));
   if (file.outcome == FileOutcome::Release && !store.may_lack_session(get_session_id(entry.session))) {
     // A store that was restored without this entry lacks the file too.
-    const Result<> result = check_entry(get_blob_store(record.store_index), entry.session, entry.number);
-    if (!result) return tl::make_unexpected(guard_.record_store_error(record.store_index, result.error()));
+    BlobStore& blob_store = get_blob_store(record.store_index);
+    const Result<std::string> copy_id =
+        check_entry(blob_store, entry.session, entry.number).and_then([&] { return blob_store.read_copy_id(); });
+    if (!copy_id) return tl::make_unexpected(guard_.record_store_error(record.store_index, copy_id.error()));
     guard_.record_head(store, entry);
-    return record;
+    // The backup of a running store can have the entry without the file.
+    if (row[kFileColumnCount + 4] == *copy_id) return record;
   }
   ASSIGN_OR_RETURN(const bool is_intact, has_intact_release(record));
   if (is_intact && file.outcome == FileOutcome::Unresolved)

@@ -9,7 +9,6 @@
 namespace crossflow {
 namespace {
 
-constexpr const char* kFormatKey = "format";
 constexpr const char* kEpochArea = "epochs";
 
 std::string get_epoch_key(std::uint64_t epoch) { return fmt::format("{}/{}", kEpochArea, epoch); }
@@ -18,6 +17,12 @@ std::string get_epoch_key(std::uint64_t epoch) { return fmt::format("{}/{}", kEp
 std::uint64_t parse_epoch(std::string_view name) {
   std::uint64_t epoch = 0;
   return take_number(name, '.', epoch) ? epoch : 0;
+}
+
+std::uint64_t find_highest_epoch(const std::vector<std::string>& names) {
+  std::uint64_t epoch = 0;
+  for (const std::string& name : names) epoch = std::max(epoch, parse_epoch(name));
+  return epoch;
 }
 
 std::string encode_epoch_record(const EpochRecord& record) {
@@ -48,15 +53,13 @@ Result<bool> has_catalog_store(BlobStore& store) {
 }
 
 Result<std::uint64_t> find_latest_epoch(BlobStore& store) {
-  ASSIGN_OR_RETURN(const auto names, store.list_entries(kEpochArea));
-  std::uint64_t epoch = 0;
-  for (const std::string& name : names) epoch = std::max(epoch, parse_epoch(name));
-  return epoch;
+  return store.list_entries(kEpochArea).map(find_highest_epoch);
 }
 
 Result<std::optional<EpochRecord>> read_latest_epoch_record(BlobStore& store) {
   ASSIGN_OR_RETURN(const bool exists, has_catalog_store(store));
-  ASSIGN_OR_RETURN(const std::uint64_t epoch, exists ? find_latest_epoch(store) : 0);
+  ASSIGN_OR_RETURN(const auto names, exists ? store.list_entries(kEpochArea) : std::vector<std::string>());
+  const std::uint64_t epoch = find_highest_epoch(names);
   if (epoch == 0) return std::nullopt;
   ASSIGN_OR_RETURN(const auto text, store.read_record(get_epoch_key(epoch)));
   if (!text) return make_error(ErrorCode::Unavailable, "{} has just been replaced", get_epoch_key(epoch));
@@ -66,6 +69,8 @@ Result<std::optional<EpochRecord>> read_latest_epoch_record(BlobStore& store) {
                       kStoreStateDirectory, get_epoch_key(epoch));
   }
   EpochRecord record{.epoch = epoch, .nonce = message.nonce(), .store_index = message.store_index()};
+  record.is_challenged = std::ranges::any_of(
+      names, [](const std::string& name) { return fmt::format("{}/{}", kEpochArea, name) == kChallengeKey; });
   for (const journal::Store& row : message.stores()) {
     record.stores.push_back(
         {.identity = {static_cast<std::uint32_t>(record.stores.size()), kMaxStoreCount, row.generation(),

@@ -8,12 +8,15 @@ namespace crossflow {
 
 /// Names the store's catalog for the commands that are given only the store.
 inline constexpr const char* kCatalogLocationKey = "catalog";
+/// An adoption creates this record, and a node that can use the store removes it.
+inline constexpr const char* kChallengeKey = "epochs/challenge";
 
 struct EpochRecord {
   std::uint64_t epoch = 0;
   std::uint64_t nonce = 0;
   std::vector<StoreRow> stores;
   std::size_t store_index = 0;
+  bool is_challenged = false;  ///< Not stored: whether kChallengeKey exists.
 };
 
 /// Returns false for a location without a store. Fails with UnsupportedFormat for a store without a catalog.

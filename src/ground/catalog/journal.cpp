@@ -66,8 +66,9 @@ Result<Proposal> parse_proposal(const journal::Proposal& input, const journal::E
 }
 
 Error make_missing_entry_error(const SessionName& session, std::uint64_t entry_number) {
-  return {ErrorCode::Conflict, fmt::format("it is restored or incomplete: it has no intact {}/{}", kStoreStateDirectory,
-                                           get_entry_key(session, entry_number))};
+  return {ErrorCode::Conflict,
+          fmt::format("it is older than the fleet's receipts, or incomplete: it has no intact {}/{}",
+                      kStoreStateDirectory, get_entry_key(session, entry_number))};
 }
 
 /// Reads a session's entries in ascending order.
@@ -125,6 +126,7 @@ class JournalReader {
       journal.outcomes[number] = ProposalOutcome::Unresolved;
     if (entry.kind() == journal::Entry::BATCH)
       journal.last_batch_entry = std::max(journal.last_batch_entry, entry_number);
+    if (entry_number == 1) journal.copy_id = entry.copy_id();
     is_sealed |= entry.kind() != journal::Entry::BATCH;
     journal.has_closure |= entry.kind() == journal::Entry::CLOSURE;
     return true;
@@ -185,8 +187,10 @@ Result<> check_entries(BlobStore& store, const SessionName& session, std::uint64
 }
 
 Result<> create_entry(BlobStore& store, const SessionName& session, std::uint64_t entry_number, EntryKind kind,
-                      std::span<const Proposal* const> proposals, const ProposalOutcomes& outcomes) {
+                      std::span<const Proposal* const> proposals, const ProposalOutcomes& outcomes,
+                      const std::string& copy_id) {
   journal::Entry entry;
+  entry.set_copy_id(copy_id);
   entry.set_kind(static_cast<journal::Entry::Kind>(kind));
   for (const Proposal* proposal : proposals) encode_proposal(*proposal, entry);
   for (const auto& [number, outcome] : outcomes) {

@@ -48,7 +48,8 @@ Result<> check_batch_entry(BlobStore& store, const SessionName& session, std::ui
 Result<> check_entries(BlobStore& store, const SessionName& session, std::uint64_t entry_count);
 /// Fails with AlreadyExists if the entry exists with another content.
 Result<> create_entry(BlobStore& store, const SessionName& session, std::uint64_t entry_number, EntryKind kind,
-                      std::span<const Proposal* const> proposals, const ProposalOutcomes& outcomes);
+                      std::span<const Proposal* const> proposals, const ProposalOutcomes& outcomes,
+                      const std::string& copy_id = {});
 
 /// The part of a sealed session that follows an entry.
 struct SealedJournal {
@@ -56,6 +57,7 @@ struct SealedJournal {
   ProposalOutcomes outcomes;
   std::uint64_t last_entry = 0;
   std::uint64_t last_batch_entry = 0;
+  std::string copy_id;  ///< Empty unless the first entry was read.
   bool has_closure = false;
   std::set<std::string> temporary_keys;  ///< Of the files that interrupted writes of entries have left.
 };

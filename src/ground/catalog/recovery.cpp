@@ -1,5 +1,6 @@
 #include "ground/catalog/recovery.hpp"
 
+#include <thread>
 #include <utility>
 
 #include "ground/catalog/session_closer.hpp"
@@ -24,8 +25,8 @@ Result<> check_identity(const KnownStores& known, const StoreIdentity& identity)
 
 }  // namespace
 
-Result<> check_store(Database& database, BlobStore& store, const StoreRow& row,
-                     std::optional<EntryName>& latest_entry) {
+Result<> check_store(Database& database, BlobStore& store, const StoreRow& row, std::optional<EntryName>& latest_entry,
+                     bool answers_challenge) {
   const StoreIdentity& identity = row.identity;
   ASSIGN_OR_RETURN(const auto record, read_latest_epoch_record(store));
   if (!record && row.recorded_epoch == 0) return {};
@@ -39,7 +40,7 @@ Result<> check_store(Database& database, BlobStore& store, const StoreRow& row,
       const StatementResults results,
       database.run_read({{"SELECT 1 FROM epochs WHERE epoch = $1 AND nonce = $2", {record->epoch, record->nonce}},
                          {"SELECT node_id, session_id, nonce, last_entry FROM sessions WHERE store_id = $1"
-                          " AND last_entry > 0 ORDER BY claim_number DESC LIMIT 2",
+                          " AND last_entry > 0 ORDER BY update_number DESC LIMIT 2",
                           {identity.index}}}));
   const StoreIdentity& stored_identity = record->stores[identity.index].identity;
   if (record->epoch >= row.adoption_epoch && stored_identity != identity &&
@@ -61,6 +62,10 @@ Result<> check_store(Database& database, BlobStore& store, const StoreRow& row,
   std::erase_if(entries, [&](const EntryName& entry) { return row.may_lack_session(get_session_id(entry.session)); });
   for (const EntryName& entry : entries) RETURN_IF_ERROR(check_entry(store, entry.session, entry.number));
   if (!entries.empty()) latest_entry = entries.front();
+  if (answers_challenge && record->is_challenged) RETURN_IF_ERROR(store.remove_record(kChallengeKey));
+  if (answers_challenge && row.is_challenged)
+    RETURN_IF_ERROR(
+        database.run_write({{"UPDATE stores SET is_challenged = 0 WHERE store_id = $1", {identity.index}}}));
   return {};
 }
 
@@ -290,7 +295,8 @@ Result<std::vector<std::size_t>> Recovery::skip_failed_stores(const KnownStores&
 }
 
 Result<std::vector<std::size_t>> Recovery::adopt_stores(std::optional<std::size_t> store_index, bool may_create,
-                                                        const KnownStores& known, WallTime now) {
+                                                        const KnownStores& known, WallTime now,
+                                                        Duration challenge_duration) {
   ASSIGN_OR_RETURN(const CatalogState state, read_state());
   std::vector<std::optional<EpochRecord>> records(locations_.size());
   RETURN_IF_ERROR(visit_stores([&](std::size_t index) {
@@ -328,8 +334,35 @@ Result<std::vector<std::size_t>> Recovery::adopt_stores(std::optional<std::size_
       faulty_indices.push_back(index);
   }
   if (faulty_indices.empty()) return faulty_indices;
+  RETURN_IF_ERROR(challenge_stores(state, faulty_indices, records, challenge_duration));
   RETURN_IF_ERROR(start_epoch(adopted, epoch, std::move(statements)));
   return faulty_indices;
+}
+
+/// The fault may be this node's alone. Another node then shares either its catalog or its store, and answers there.
+Result<> Recovery::challenge_stores(const CatalogState& state, std::span<const std::size_t> indices,
+                                    std::span<const std::optional<EpochRecord>> records, Duration duration) {
+  if (duration == Duration()) return {};
+  for (const std::size_t index : indices) {
+    RETURN_IF_ERROR(database_.run_write({{"UPDATE stores SET is_challenged = 1 WHERE store_id = $1", {index}}}));
+    if (records[index])
+      RETURN_IF_ERROR(
+          ignore_error(ErrorCode::AlreadyExists, locations_[index].store->create_record(kChallengeKey, "")));
+  }
+  std::this_thread::sleep_for(duration);
+  ASSIGN_OR_RETURN(const CatalogState later_state, read_state());
+  if (later_state.epoch != state.epoch || later_state.stores.size() != state.stores.size())
+    return make_error(ErrorCode::Unavailable, "the catalog has changed during the adoption");
+  for (const std::size_t index : indices) {
+    BlobStore& store = *locations_[index].store;
+    ASSIGN_OR_RETURN(const bool has_record, records[index] ? store.has_record(kChallengeKey) : true);
+    if (has_record && (index >= state.stores.size() || later_state.stores[index].is_challenged)) continue;
+    return make_error(
+        ErrorCode::Conflict,
+        "another running ground node uses store {}. Give this node the same catalog and volume, or stop that one",
+        store.get_location());
+  }
+  return {};
 }
 
 Result<StoreRow> Recovery::adopt_store(const CatalogState& state, std::size_t store_index,
@@ -348,7 +381,9 @@ Result<StoreRow> Recovery::adopt_store(const CatalogState& state, std::size_t st
     if (!is_listed || recorded_row.adoption_epoch > row.adoption_epoch) row = recorded_row;
   }
   ASSIGN_OR_RETURN(const bool has_store, has_catalog_store(store));
-  if (!has_store && !may_create) {
+  ASSIGN_OR_RETURN(const auto sessions, list_sessions(store));
+  // A node without any memory can have created a store in an empty mount point.
+  if ((!has_store || (sessions.empty() && !check_identity(known, row.identity))) && !may_create) {
     return make_error(
         ErrorCode::Conflict,
         "it is empty. If it is new, or the fleet's store is lost for good, repeat the command with --create");

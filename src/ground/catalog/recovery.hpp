@@ -23,7 +23,9 @@ struct EntryName {
 
 /// Fails with Conflict unless `store` is that of `row`, has been used with no other catalog, and has the latest entries
 /// that the catalog names. `latest_entry` must be there too, and becomes the latest one after a success.
-Result<> check_store(Database& database, BlobStore& store, const StoreRow& row, std::optional<EntryName>& latest_entry);
+/// With `answers_challenge`, a success also prevents an adoption that is in progress.
+Result<> check_store(Database& database, BlobStore& store, const StoreRow& row, std::optional<EntryName>& latest_entry,
+                     bool answers_challenge = false);
 
 /// Gives a store the record of the current epoch, after which sessions can start there.
 Result<> record_epoch(Database& database, const CatalogLocation& location, const CatalogState& state,
@@ -40,9 +42,10 @@ class Recovery {
   Result<CatalogState> open_catalog(const KnownStores& known, WallTime now);
   /// Accepts the catalog and the stores as they are, in a new epoch. Each store that is incomplete or not the fleet's
   /// gets a new identity, which `store_index` allows for only that one. An empty location needs `may_create`. Returns
-  /// the indices of the stores that had a fault.
+  /// the indices of the stores that had a fault. Fails if another node shows within `challenge_duration` that it can
+  /// use one of them.
   Result<std::vector<std::size_t>> adopt_stores(std::optional<std::size_t> store_index, bool may_create,
-                                                const KnownStores& known, WallTime now);
+                                                const KnownStores& known, WallTime now, Duration challenge_duration);
   /// Starts an epoch whose recovery omits the stores that fail their check, on an operator's word that the catalog has
   /// lost no transaction. Returns their indices.
   Result<std::vector<std::size_t>> skip_failed_stores(const KnownStores& known);
@@ -62,6 +65,8 @@ class Recovery {
   Result<StoreRow> adopt_store(const CatalogState& state, std::size_t store_index,
                                const std::optional<EpochRecord>& record, std::uint64_t epoch, bool may_create,
                                const KnownStores& known, WallTime now);
+  Result<> challenge_stores(const CatalogState& state, std::span<const std::size_t> indices,
+                            std::span<const std::optional<EpochRecord>> records, Duration duration);
   /// Fails with Conflict if any entry is missing. It reads the whole journal.
   Result<> check_journal(const StoreRow& row, const KnownStores& known);
   /// Names the store in an error. Each process starts with another store, so that they share the work.

@@ -61,17 +61,19 @@ void fail_claimed_offers(std::span<Offer* const> offers, const Error& error, boo
 Result<std::shared_ptr<WriterSession>> WriterSession::open(TransactionGroup& catalog, BlobStore& store,
                                                            std::size_t store_index, std::uint64_t epoch, NodeId node,
                                                            std::uint32_t nonce) {
-  ASSIGN_OR_RETURN(const StatementResults results,
-                   catalog.run_write(
-                       {make_epoch_assertion(epoch),
-                        make_assertion("SELECT is_recovered = 1 FROM catalog_state"),
-                        {"INSERT INTO sessions SELECT COALESCE(MAX(session_id), $1) + 1, $2, $3, $4, 'open', 0, 0, 0, 0"
-                         " FROM sessions WHERE session_id > $1 RETURNING session_id",
-                         {epoch << kSessionSequenceBits, store_index, node, nonce}}}));
+  ASSIGN_OR_RETURN(const std::string copy_id, store.read_copy_id());
+  ASSIGN_OR_RETURN(
+      const StatementResults results,
+      catalog.run_write(
+          {make_epoch_assertion(epoch),
+           make_assertion("SELECT is_recovered = 1 FROM catalog_state"),
+           {"INSERT INTO sessions SELECT COALESCE(MAX(session_id), $1) + 1, $2, $3, $4, 'open', 0, 0, 0, 0, $5"
+            " FROM sessions WHERE session_id > $1 RETURNING session_id",
+            {epoch << kSessionSequenceBits, store_index, node, nonce, copy_id}}}));
   const SessionName name{node, results.back().rows.at(0)[0].get_unsigned(), nonce};
   auto session = std::make_shared<WriterSession>(catalog, store, store_index, name);
   RETURN_IF_ERROR(store.create_area(get_session_directory(name)));
-  RETURN_IF_ERROR(create_entry(store, name, ++session->entry_count_, EntryKind::Batch, {}, {}));
+  RETURN_IF_ERROR(create_entry(store, name, ++session->entry_count_, EntryKind::Batch, {}, {}, copy_id));
   // A recovery writes its epoch record and then lists the sessions, so it seals this one or is noticed here.
   ASSIGN_OR_RETURN(const std::uint64_t latest_epoch, find_latest_epoch(store));
   if (latest_epoch != epoch)
@@ -284,16 +286,17 @@ Result<StatementResults> WriterSession::run_transaction(Statements statements) {
   const std::uint64_t settled_entry = unsettled_counts_.empty() ? last_entry : unsettled_counts_.begin()->first - 1;
   lock.unlock();
   const std::uint64_t id = get_session_id(name_);
+  // A rollback that keeps the incarnation, as that of a memory snapshot does, must not be hidden by a later entry.
   statements.push_back(make_assertion(
-      "SELECT state = 'open' AND incarnation = get_incarnation() FROM sessions, catalog_state WHERE session_id = $1",
-      {id}));
+      "SELECT state = 'open' AND incarnation = get_incarnation() AND last_entry >= $2 FROM sessions, catalog_state"
+      " WHERE session_id = $1",
+      {id, head_.load()}));
   // Concurrent transactions can commit in either order.
   statements.push_back(
-      {"UPDATE sessions SET last_entry = $2, last_batch_entry = $2, settled_entry = $3, claim_number = (SELECT "
-       "claim_number FROM "
-       "catalog_state)"
+      {"UPDATE sessions SET last_entry = $2, last_batch_entry = $2, settled_entry = $3,"
+       " update_number = (SELECT MAX(update_number) + 1 FROM sessions WHERE store_id = $4)"
        " WHERE session_id = $1 AND last_entry < $2",
-       {id, last_entry, settled_entry}});
+       {id, last_entry, settled_entry, store_index_}});
   Result<StatementResults> results = catalog_.run_write(std::move(statements));
   if (!results && results.error().code == ErrorCode::Conflict)
     results = make_error(ErrorCode::Unavailable, "session {} is fenced", get_chain_name(name_));

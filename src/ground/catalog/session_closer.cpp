@@ -51,11 +51,11 @@ Result<> SessionCloser::run_steps(const SessionName& session, bool should_close)
   const std::uint64_t id = get_session_id(session);
   ASSIGN_OR_RETURN(
       const StatementResults results,
-      run_transaction(session,
-                      {{"INSERT INTO sessions VALUES ($1, $2, $3, $4, 'fenced', 0, 0, 0, 0) ON CONFLICT (session_id)"
-                        " DO UPDATE SET state = 'fenced' WHERE sessions.state = 'open'",
-                        {id, store_row_.identity.index, session.node, session.nonce}},
-                       {"SELECT settled_entry, last_entry, state FROM sessions WHERE session_id = $1", {id}}}));
+      run_transaction(
+          session, {{"INSERT INTO sessions VALUES ($1, $2, $3, $4, 'fenced', 0, 0, 0, 0, '') ON CONFLICT (session_id)"
+                     " DO UPDATE SET state = 'fenced' WHERE sessions.state = 'open'",
+                     {id, store_row_.identity.index, session.node, session.nonce}},
+                    {"SELECT settled_entry, last_entry, state FROM sessions WHERE session_id = $1", {id}}}));
   const SqlRow& row = results[1].rows.at(0);
   const bool is_imported = row[2] == "imported";
   if (is_imported && !should_close) return {};
@@ -100,12 +100,14 @@ Result<> SessionCloser::import_journal(const SessionName& session, const SealedJ
     }
   }
   insertions.add_releases();
+  if (!journal.copy_id.empty())
+    statements.push_back({"UPDATE sessions SET copy_id = $2 WHERE session_id = $1", {id, journal.copy_id}});
   if (is_complete) statements.push_back({"DELETE FROM claims WHERE session_id = $1", {id}});
   statements.push_back(
-      {"UPDATE sessions SET state = $2, last_entry = $3, last_batch_entry = $4, claim_number = (SELECT claim_number "
-       "FROM catalog_state)"
-       " WHERE session_id = $1",
-       {id, is_complete ? "closed" : "imported", journal.last_entry, journal.last_batch_entry}});
+      {"UPDATE sessions SET state = $2, last_entry = $3, last_batch_entry = $4,"
+       " update_number = (SELECT MAX(update_number) + 1 FROM sessions WHERE store_id = $5) WHERE session_id = $1",
+       {id, is_complete ? "closed" : "imported", journal.last_entry, journal.last_batch_entry,
+        store_row_.identity.index}});
   return run_transaction(session, std::move(statements)).map([](const StatementResults&) {});
 }
 

@@ -76,15 +76,12 @@ std::vector<std::size_t> StoreSelector::list_candidates(const StoreIndices& excl
 }
 
 std::optional<std::size_t> StoreSelector::choose_store(const StoreIndices& excluded) {
-  const std::vector<std::size_t> indices = list_candidates(excluded);
+  std::vector<std::size_t> indices = list_candidates(excluded);
   if (indices.empty()) return std::nullopt;
   const std::lock_guard lock(mutex_);
-  const std::size_t first = random_.draw_below(indices.size());
-  const std::size_t second =
-      (first + 1 + random_.draw_below(std::max<std::size_t>(indices.size() - 1, 1))) % indices.size();
-  const bool is_second_better =
-      stores_[indices[second]].start_times.size() < stores_[indices[first]].start_times.size();
-  return indices[is_second_better ? second : first];
+  std::ranges::rotate(indices, indices.begin() + static_cast<std::ptrdiff_t>(random_.draw_below(indices.size())));
+  // Stores that have just begun to hang thus take only their share of the caller's threads.
+  return std::ranges::min(indices, {}, [this](std::size_t index) { return stores_[index].start_times.size(); });
 }
 
 bool StoreSelector::has_alternative(std::size_t store_index) {

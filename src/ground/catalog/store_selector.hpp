@@ -41,7 +41,7 @@ class StoreSelector {
   /// Returns the usable stores outside `excluded` that have no recent error, and are not far slower than the fastest.
   /// Without any, it ignores errors, and then that a store is unusable.
   [[nodiscard]] std::vector<std::size_t> list_candidates(const StoreIndices& excluded);
-  /// Returns the less loaded of two random candidates.
+  /// Returns a random one of the candidates with the fewest running writes.
   [[nodiscard]] std::optional<std::size_t> choose_store(const StoreIndices& excluded);
   /// Returns whether another store than `store_index` is usable and has no recent error.
   [[nodiscard]] bool has_alternative(std::size_t store_index);

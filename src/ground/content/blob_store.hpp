@@ -7,6 +7,7 @@ namespace crossflow {
 
 struct S3Settings;
 
+inline constexpr const char* kFormatKey = "format";
 inline constexpr std::string_view kJournalArea = "journal";
 
 /// The content that one proposal offers. In a directory it is a directory with the file, which one rename publishes.
@@ -40,6 +41,8 @@ class BlobStore {
   [[nodiscard]] virtual std::size_t get_max_caller_count() const = 0;
   /// Prepares the location for its first record, and fails if it lacks an operation that the protocol needs.
   virtual Result<> create_store() = 0;
+  /// Returns a text that differs for each copy of the store that can be told from its original.
+  virtual Result<std::string> read_copy_id() = 0;
 
   /// Durably creates `directory`, whose parent exists, for records.
   virtual Result<> create_area(const std::string& /*directory*/) { return {}; }

@@ -49,6 +49,8 @@ class DirectoryBlobStore final : public BlobStore {
     return file_system_.sync_directory(root_);
   }
 
+  Result<std::string> read_copy_id() override { return is_posix_ ? read_inode_identity(get_path(kFormatKey)) : ""; }
+
   Result<> create_area(const std::string& directory) override {
     const std::string path = get_path(directory);
     RETURN_IF_ERROR(ignore_error(ErrorCode::AlreadyExists, file_system_.create_directory(path)));
@@ -145,6 +147,7 @@ class DirectoryBlobStore final : public BlobStore {
       return file_system_.rename_directory(get_blob_path(blob.attempt), get_published_path(blob.attempt.file),
                                            /*leaves_tombstone=*/true);
     });
+    forget_areas(results.get_first_failure());
     // After a sync of only the tenant's directory, Btrfs would replay the rename without its tombstone.
     sync_directories(results, blobs, group_sync.get(),
                      [&](const Attempt& attempt) { return get_parent_path(get_blob_path(attempt)); });

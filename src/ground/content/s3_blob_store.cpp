@@ -55,6 +55,11 @@ class S3BlobStore final : public BlobStore {
                       get_location(), listing.error().message);
   }
 
+  Result<std::string> read_copy_id() override {
+    ASSIGN_OR_RETURN(const auto response, client_.send_request({.method = "HEAD", .key = get_full_key(kFormatKey)}));
+    return fmt::format("modified {}", response.modification_time_s);
+  }
+
   Result<> create_record(const std::string& key, std::string_view text) override {
     const ByteView body[] = {as_byte_view(text)};
     S3Request request = make_creation_request(key, body);

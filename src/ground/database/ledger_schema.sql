@@ -28,6 +28,7 @@ CREATE TABLE IF NOT EXISTS stores (
   lineage_id BIGINT NOT NULL,
   adoption_epoch BIGINT NOT NULL,       -- In which it got that identity. It may lack what earlier sessions wrote.
   recorded_epoch BIGINT NOT NULL,       -- Of the latest epoch record that the store is known to have.
+  is_challenged BIGINT NOT NULL DEFAULT 0,  -- An adoption sets it, and a node that can use the store clears it.
   imported_epoch BIGINT NOT NULL        -- The latest epoch whose recovery has imported or skipped the store's journal.
 );
 
@@ -40,11 +41,12 @@ CREATE TABLE IF NOT EXISTS sessions (
   state TEXT NOT NULL CHECK (state IN ('open', 'fenced', 'imported', 'closed')),
   last_entry BIGINT NOT NULL,           -- A store that lacks this entry has been restored.
   settled_entry BIGINT NOT NULL,        -- The proposals up to this entry have their outcome here and in the journal.
-  claim_number BIGINT NOT NULL,         -- That of the catalog when last_entry was set.
-  last_batch_entry BIGINT NOT NULL      -- As last_entry, but without the seal and the closure.
+  update_number BIGINT NOT NULL,        -- Orders the sessions of a store by the latest change of last_entry.
+  last_batch_entry BIGINT NOT NULL,     -- As last_entry, but without the seal and the closure.
+  copy_id TEXT NOT NULL                 -- Of the store, when the session began. A later copy may lack its content.
 );
 CREATE INDEX IF NOT EXISTS unclosed_sessions ON sessions (store_id) WHERE state <> 'closed';
-CREATE INDEX IF NOT EXISTS sessions_by_recency ON sessions (store_id, claim_number);
+CREATE INDEX IF NOT EXISTS sessions_by_recency ON sessions (store_id, update_number);
 
 -- The proposals that are in progress. A new claim revokes the earlier ones of its file ID, but waits for a pinned one.
 CREATE TABLE IF NOT EXISTS claims (

@@ -111,6 +111,7 @@ void StoreSupervisor::poll_catalog() {
   const std::uint64_t version = guard.get_version();
   if (std::exchange(catalog_version_, version) == version) return;
   monitor_->set_closed(0, guard.is_closed());
+  monitor_->set_partial_failure(guard.has_store_fault(), poll_time_);
   if (may_announce_) announce_stores(guard.get_announcement());
 }
 

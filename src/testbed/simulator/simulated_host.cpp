@@ -165,7 +165,8 @@ CatalogSettings SimulatedHost::connect_catalog(const DeliveryStoreSettings& stor
     count_operation(nullptr);
     return process_->has_crashed() ? make_error(ErrorCode::Unavailable, "the process is killed") : Result<>();
   };
-  CatalogSettings settings{.database = environment_.catalog->connect(hook), .read_clock = [this] { return now_; }};
+  CatalogSettings settings{
+      .database = environment_.catalog->connect(hook), .read_clock = [this] { return now_; }, .challenge_duration = {}};
   for (std::size_t index = 0; index < environment_.store_count; ++index) {
     DeliveryStoreSettings blob_settings = store_settings;
     blob_settings.seed = derive_seed(store_settings.seed, index);

@@ -198,6 +198,7 @@ StoreState StoreMonitor::get_node_state(TimePoint now) const {
     return (now - std::max(state.failure_time, segment_time_)) % (kStallTimeout + kMaxStallDuration) >= kStallTimeout;
   };
   if (std::ranges::all_of(states_, &State::is_closed)) return StoreState::Closed;
+  if (now - partial_failure_time_.value_or(now) >= kStallTimeout) return StoreState::Stalled;
   return std::ranges::any_of(states_, is_stalled) ? StoreState::Stalled : StoreState::Working;
 }
 

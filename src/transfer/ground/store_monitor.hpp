@@ -58,6 +58,11 @@ class StoreMonitor {
   void request_probe(StoreProbe probe, TimePoint now);
   /// A store is closed while it has failed to open, or is not the fleet's.
   void set_closed(std::size_t store_index, bool is_closed);
+  /// Whether one of several content stores fails its checks. New files avoid it, but only another node can answer for
+  /// its files.
+  void set_partial_failure(bool is_failing, TimePoint now) {
+    partial_failure_time_ = is_failing ? partial_failure_time_.value_or(now) : OptionalTime();
+  }
 
   /// `is_blocking` means that the store holds a part of a full backlog, so that other stores wait for it.
   void poll_store(std::size_t store_index, bool is_blocking, TimePoint now);
@@ -128,6 +133,7 @@ class StoreMonitor {
   ChangeListener on_changed_;
   std::vector<State> states_;  ///< By store index.
   std::uint64_t next_call_id_ = 0;
+  OptionalTime partial_failure_time_;
   TimePoint segment_time_ = TimePoint::min();  ///< Of the last segment that any store has accepted.
 };
 

@@ -57,7 +57,8 @@ class CatalogSite {
         .database = catalog.connect([=](std::string_view) { return inject_error(ErrorCode::Unavailable); },
                                     process_settings.stays_with_server),
         .read_clock = [this] { return now; },
-        .takeover_delay = process_settings.takeover_delay};
+        .takeover_delay = process_settings.takeover_delay,
+        .challenge_duration = {}};
     for (std::size_t index = 0; index < kinds_.size(); ++index) {
       std::shared_ptr<BlobStore>& store = catalog_settings.locations.emplace_back().store;
       if (kinds_[index] == 'd') {

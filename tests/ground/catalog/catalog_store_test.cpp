@@ -106,6 +106,21 @@ TEST(CatalogStoreTest, RecoveryWaitsForAFailedStoreUnlessItIsSkipped) {
   EXPECT_THAT(indices, ElementsAre(0, 1));
 }
 
+TEST(CatalogStoreTest, AdoptionOfAnUnusedStoreInPlaceOfTheFleetsNeedsCreate) {
+  CatalogSite fleet_site("d", 1);
+  const auto fleet_store = fleet_site.start_process();
+  require_value(make_small_file(1).deliver_file(*fleet_store));
+  CatalogSite site("d", 2);
+  const auto store = site.start_process();
+  CatalogGuard& guard = store->get_guard();
+  require_value(guard.check_catalog());
+  guard.set_known_stores(fleet_store->get_guard().get_announcement(), /*is_urgent=*/true, kStartTime);
+  EXPECT_THAT(describe_result(make_small_file(1).deliver_file(*store)), HasSubstr("is not the store"));
+  EXPECT_THAT(describe_result(guard.adopt_stores(std::nullopt, /*may_create=*/false)), HasSubstr("--create"));
+  require_value(guard.adopt_stores(std::nullopt, /*may_create=*/true));
+  require_value(make_small_file(1).deliver_file(*store));
+}
+
 TEST(StoreSelectorTest, OmitsASlowOrHangingStoreUntilItsLatencyExpires) {
   TimePoint now;
   StoreSelector selector(3, [&] { return now; }, /*seed=*/1);
@@ -143,11 +158,12 @@ class RestoredStoreTest : public testing::Test {
 };
 
 TEST_F(RestoredStoreTest, GivesNoReceiptForALostFileAndTakesNoNewOne) {
-  EXPECT_THAT(describe_result(store->get_status(lost_file.key, kStartTime)), HasSubstr("restored or incomplete"));
+  EXPECT_THAT(describe_result(store->get_status(lost_file.key, kStartTime)),
+              HasSubstr("older than the fleet's receipts"));
   EXPECT_EQ(store->get_closure_count(0), 1U);
   EXPECT_FALSE(make_small_file(3).deliver_file(*store));
   EXPECT_THAT(describe_result(make_small_file(3).deliver_file(*site.start_process())),
-              HasSubstr("restored or incomplete"));
+              HasSubstr("older than the fleet's receipts"));
 }
 
 TEST_F(RestoredStoreTest, AfterAnAdoptionOnlyTheOperatorDecidesAboutALostFile) {
@@ -174,7 +190,7 @@ TEST_F(RestoredStoreTest, OnlyTheFleetNoticesARestoreTogetherWithTheCatalog) {
   store = site.start_process();
   require_value(store->get_guard().check_catalog());
   store->get_guard().set_known_stores(known, /*is_urgent=*/true, kStartTime);
-  EXPECT_THAT(describe_result(lost_file.deliver_file(*store)), HasSubstr("restored or incomplete"));
+  EXPECT_THAT(describe_result(lost_file.deliver_file(*store)), HasSubstr("older than the fleet's receipts"));
   require_value(store->get_guard().adopt_stores(std::nullopt, /*may_create=*/false));
   require_value(make_small_file(3).deliver_file(*store));
   EXPECT_GT(store->get_guard().get_announcement().begin()->first.generation, known.begin()->first.generation);
