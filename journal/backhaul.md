@@ -38,7 +38,8 @@ A backhaul's minimum round trip now lasts 3 s instead of 60, and a station measu
 
 The receiver counted only pairs that arrived in order, so their gaps measured the jitter: 10 ms left 16 of 100 Mbit/s. Ignoring lower samples gives 74, but hides real bottlenecks.
 Pairs now count with their sign, so all jitter within a burst cancels. The receiver estimates the rest from the reversed pairs, and reports a time that is two standard deviations lower.
-That also gives 74 Mbit/s, an idle estimate of 94, and within a fifth of a hidden bottleneck of 20 under load. Older senders gain too, and a link without reordering reports what it did.
+That also gives 74 Mbit/s, an idle estimate of 94, and within a fifth of a hidden bottleneck of 20 under load. The rest of the loss was repair of packets that were still on their way. Feedback now ends before a gap that is younger than the jitter,
+which gave 85, 86 and 86 Mbit/s against 72, 74 and 72 in simultaneous runs; one run without it had only 63. Older senders gain too, and a link without reordering reports what it did.
 
 ## Withdrawing a station
 
@@ -81,4 +82,3 @@ No symbol was sent again before the kill.
 5. A freed port shows as a link that is down, and a station with dialed ports needs a restart for a new antenna.
 6. Telemetry assumes that the ground nodes of a region have the same peers. The operations router should use the peers' reports.
 7. On 128 machines, the backhauls still lost 4.5% of their packets. Where they are dropped is not measured.
-8. Behind reordering, a handoff's repairs start before its late packets arrive. That probably explains 74 against 88 Mbit/s without jitter.

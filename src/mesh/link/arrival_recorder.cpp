@@ -4,6 +4,8 @@
 #include <cmath>
 #include <utility>
 
+#include "base/core/arithmetic.hpp"
+
 namespace crossflow {
 namespace {
 
@@ -14,6 +16,10 @@ constexpr double kMarginDeviations = 2;
 /// A measurement ends once its margin is below this fraction. Until then, it follows about this many pairs.
 constexpr double kPreciseMarginFraction = 0.1;
 constexpr double kMaxMeasuredPairs = 8192;
+/// Uniform jitter spans this many standard deviations.
+constexpr double kReorderingDeviations = 3.5;
+constexpr Duration kMinReorderingTime = 1ms;
+constexpr Duration kMaxReorderingTime = 25ms;
 
 }  // namespace
 
@@ -83,15 +89,31 @@ void ArrivalRecorder::report_pairs() {
   }
 }
 
+std::uint64_t ArrivalRecorder::select_reported_number(TimePoint now) {
+  const Duration reordering_time = from_seconds(1e-9 * kReorderingDeviations * std::sqrt(jitter_variance_));
+  if (reordering_time < kMinReorderingTime) return highest_number_;
+  const TimePoint settled_time = now - std::min(reordering_time, kMaxReorderingTime);
+  for (std::uint64_t number = highest_number_; number >= reported_number_ && number > 0; --number) {
+    if (number < first_known_number_ || highest_number_ - number + 1 >= history_.size()) break;
+    const Arrival* arrival = find_arrival(number);
+    if (arrival == nullptr || (arrival->time > settled_time && number > reported_number_)) continue;
+    while (find_arrival(number + 1) != nullptr) ++number;
+    return number;
+  }
+  return highest_number_;
+}
+
 void ArrivalRecorder::fill_feedback(Feedback& feedback, TimePoint now) {
   if (highest_number_ == 0) return;
   report_pairs();
   reported_gap_count_ = std::max(reported_gap_count_, gap_count_);
-  feedback.highest_packet_number = highest_number_;
+  feedback.highest_packet_number = reported_number_ = select_reported_number(now);
   feedback.missing_packet_count = highest_number_ - received_count_;
-  feedback.arrival_microseconds = to_wire_microseconds(get_slot(highest_number_).time);
+  for (std::uint64_t number = reported_number_ + 1; number < highest_number_; ++number)
+    feedback.missing_packet_count -= find_arrival(number) == nullptr ? 1 : 0;
+  feedback.arrival_microseconds = to_wire_microseconds(get_slot(reported_number_).time);
   feedback.delay_microseconds = to_wire_microseconds(now) - feedback.arrival_microseconds;
-  feedback.short_packet_run = highest_number_ - highest_full_size_number_;
+  feedback.short_packet_run = subtract_saturating(reported_number_, highest_full_size_number_);
   feedback.gap_count = reported_gap_count_;
   feedback.pair_count = reported_pair_count_;
   feedback.pair_nanoseconds = reported_pair_nanoseconds_;

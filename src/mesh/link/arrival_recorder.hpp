@@ -19,7 +19,10 @@ class ArrivalRecorder {
  public:
   /// Call once for each distinct, authentic packet.
   void record_arrival(std::uint64_t number, bool is_back_to_back, bool is_full_size, TimePoint arrival);
+  /// The peer repairs every packet that is missing below the reported one. On a path that reorders, the report
+  /// therefore ends before a packet that may still arrive.
   void fill_feedback(Feedback& feedback, TimePoint now);
+  [[nodiscard]] bool has_unreported_packets() const { return reported_number_ < highest_number_; }
 
   /// Returns the runs of lost packets per packet that the peer has sent in the session.
   [[nodiscard]] double get_loss_event_rate() const {
@@ -45,6 +48,7 @@ class ArrivalRecorder {
   void grow_history(std::uint64_t depth);
   void add_pair(const Arrival& first, Arrival& second, bool precedes_pair);
   void report_pairs();
+  std::uint64_t select_reported_number(TimePoint now);
 
   std::vector<Arrival> history_ = std::vector<Arrival>(2);  // A power of two. It grows with the depth of reordering.
   std::uint64_t first_known_number_ = 0;                    // The history may lack earlier packets that have arrived.
@@ -57,6 +61,7 @@ class ArrivalRecorder {
   double jitter_variance_ = 0;  // Of one arrival, in square nanoseconds. Only reordering reveals it.
 
   // The totals on the wire never decrease.
+  std::uint64_t reported_number_ = 0;
   std::uint64_t reported_gap_count_ = 0;
   std::uint64_t reported_pair_count_ = 0;
   std::uint64_t reported_pair_nanoseconds_ = 0;

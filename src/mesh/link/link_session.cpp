@@ -437,6 +437,7 @@ std::uint32_t LinkSession::send_control_packet(bool is_probe, std::uint32_t skip
   const std::size_t feedback_bytes = packet.padded_bytes > 0 ? kSealingOverheadBytes : packet_bytes - fragment_bytes;
   if (packet.feedback)
     feedback_scheduler_.record_feedback(pacer_.get_link_time(feedback_bytes) + 1ns, messages_.has_fragment(), now);
+  if (packet.feedback && arrivals_.has_unreported_packets()) feedback_scheduler_.request_delayed_feedback(now);
   if (is_probe) liveness_.record_probe(sealer_.get_last_number(), departure, now);
   if (packet.fragment_count > 0) liveness_.record_request(sealer_.get_last_number(), departure);
   return skipped_handoffs;

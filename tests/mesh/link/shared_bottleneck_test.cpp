@@ -295,7 +295,7 @@ TEST(SharedBottleneckTest, JitterThatReordersLowersNeitherTheEstimateNorTheRate)
       pair.run_for(500ms);
     }
     EXPECT_GT(pair.sender.get_status().capacity / rate, 0.85);
-    EXPECT_GT(pair.measure_efficiency(5s) * (100_mbps / rate), 0.75);
+    EXPECT_GT(pair.measure_efficiency(5s) * (100_mbps / rate), 0.9);
     EXPECT_LT(pair.sender.get_status().capacity / rate, 1.2);
   }
 }
