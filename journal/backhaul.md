@@ -54,6 +54,7 @@ A ground node passes a batch from a station on to its owner, once. Queries, usag
 
 Forwarded bytes cross the ground's network twice, and two equal regions would exchange half of all bytes. So a station gives no weight to the nodes that it reaches only through others, and its
 sources keep their streams in the region: in a test, under a tenth is forwarded, although the other region owns two thirds of the addresses. A detour starts after 500 ms and not the study's 200, so that the slow path's weight stays low, and only started streams take it.
+Beside a path of 1 Mbit/s, eight files of 500 kB took 2.4 s with detours, and 16.9 s without.
 
 Where each station reaches each node, the links gain nothing. Beside a slow receiver, three seeds had 0.934, 0.917 and 0.930 with them, and 0.937, 0.920 and 0.925 without, with 1.8 times the repairs.
 A bypass then needs a second timeout at the node that forwards. Scenarios therefore have the links only with `ground_links`.

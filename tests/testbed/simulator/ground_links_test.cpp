@@ -63,7 +63,7 @@ TEST(GroundLinksTest, SourcePrefersTheGroundNodesOfItsStation) {
   EXPECT_LT(get_forwarded_fraction(record), 0.1);
 }
 
-TEST(GroundLinksTest, StartedStreamsTakeADetourAroundASlowPathWithoutRepair) {
+TEST(GroundLinksTest, StartedStreamsAvoidASlowPathWithoutRepair) {
   TestScenario scenario(1, 1, 2);
   scenario.has_ground_links = true;
   scenario.add_link(0, scenario.get_station(0), {20_mbps, 5ms});
@@ -73,6 +73,18 @@ TEST(GroundLinksTest, StartedStreamsTakeADetourAroundASlowPathWithoutRepair) {
   ASSERT_TRUE(has_kept_promises(record));
   EXPECT_EQ(list_statistics(record, 0).at(0).sender.repair_symbols, 0U);
   EXPECT_LT(get_last_receipt_s(record), to_seconds(ByteCount{48'000'000} / 20_mbps) / 0.85);
+}
+
+TEST(GroundLinksTest, DetourDeliversFilesBeforeTheStationWouldBypassTheirPath) {
+  TestScenario scenario(1, 1, 2);
+  scenario.has_ground_links = true;
+  scenario.relay_buffer_bytes = 64 << 20;
+  scenario.add_link(0, scenario.get_station(0), {20_mbps, 5ms});
+  scenario.backhaul_rules.push_back({.end_a = "station-0", .end_b = "ground-0", .rate = 1_mbps});
+  for (int index = 0; index < 8; ++index) scenario.add_file(0, 500'000, 0, fmt::format("t{}", index));
+  const RunRecord record = Simulation(scenario, make_setup(scenario)).finish_run();
+  ASSERT_TRUE(has_kept_promises(record));
+  EXPECT_LT(get_last_receipt_s(record), 3);
 }
 
 TEST(GroundLinksTest, FilesAreDeliveredAlthoughTheLinkBetweenTheRegionsIsSlow) {
