@@ -319,6 +319,8 @@ Result<> check_configured_role(const NodeConfiguration& configuration, Role role
   if (role != Role::Ground && has_store) return make_key_error(configuration, "store", wrong_role);
   if (!configuration.backhaul_listen.empty()) {
     if (role == Role::Satellite) return make_key_error(configuration, "backhaul", wrong_role);
+    if (role == Role::Station && configuration.node.backhaul.seeds.empty())
+      return make_key_error(configuration, "backhaul.seeds", "a station needs the address of a ground node to dial");
     if ((role == Role::Ground) == configuration.node.backhaul.advertise.empty()) {
       return make_key_error(configuration, "backhaul.advertise",
                             role == Role::Ground ? "a ground node needs the address at which other nodes reach it"

@@ -1,5 +1,6 @@
 #include "daemon/runtime/socket_address.hpp"
 
+#include <ifaddrs.h>
 #include <netdb.h>
 
 #include <charconv>
@@ -42,6 +43,14 @@ Result<SocketAddress> resolve_address(const HostAndPort& parts, int family, int 
   return address;
 }
 
+/// Returns an IPv4-mapped address as IPv4, and "" for another family than IPv4 or IPv6.
+std::string format_host(const sockaddr* address) {
+  char host[NI_MAXHOST] = "";
+  getnameinfo(address, sizeof(sockaddr_in6), host, sizeof(host), nullptr, 0, NI_NUMERICHOST);
+  constexpr std::string_view kMappedPrefix = "::ffff:";
+  return host + (std::string_view(host).starts_with(kMappedPrefix) ? kMappedPrefix.size() : 0);
+}
+
 }  // namespace
 
 Result<SocketAddress> SocketAddress::parse(std::string_view text) { return parse_for_family(text, AF_UNSPEC); }
@@ -54,6 +63,22 @@ Result<SocketAddress> SocketAddress::parse_for_family(std::string_view text, int
 Result<bool> SocketAddress::is_numeric(std::string_view text) {
   ASSIGN_OR_RETURN(const HostAndPort parts, split_address(text));
   return resolve_address(parts, AF_UNSPEC, AI_NUMERICHOST).has_value();
+}
+
+bool is_own_address(const SocketAddress& address, const SocketAddress& listen) {
+  if (address == listen) return true;
+  const std::string listen_host = format_host(listen.data());
+  // Both families have the port at the same offset.
+  if (address.storage.sin6_port != listen.storage.sin6_port || (listen_host != "0.0.0.0" && listen_host != "::"))
+    return false;
+  const std::string host = format_host(address.data());
+  bool is_local = host.starts_with("127.");
+  ifaddrs* interfaces = nullptr;
+  if (getifaddrs(&interfaces) != 0) return is_local;
+  for (const ifaddrs* entry = interfaces; entry != nullptr; entry = entry->ifa_next)
+    is_local |= entry->ifa_addr != nullptr && format_host(entry->ifa_addr) == host;
+  freeifaddrs(interfaces);
+  return is_local;
 }
 
 std::string to_string(const SocketAddress& address) {

@@ -28,6 +28,9 @@ struct SocketAddress {
   bool operator==(const SocketAddress& other) const { return (*this <=> other) == 0; }
 };
 
+/// Returns true if a socket that is bound to `listen` receives what this host sends to `address`. Requires one family.
+bool is_own_address(const SocketAddress& address, const SocketAddress& listen);
+
 std::string to_string(const SocketAddress& address);
 
 }  // namespace crossflow

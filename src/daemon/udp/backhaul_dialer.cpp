@@ -14,6 +14,8 @@ namespace {
 constexpr Duration kDialInterval = 500ms;
 /// The name of a node without a session is looked up this often.
 constexpr Duration kResolutionLifetime = 2s;
+/// A lookup that takes longer is used in a later round.
+constexpr Duration kLookupWaitDuration = 20ms;
 /// A port that a peer has dialed is freed after this long without a session.
 constexpr Duration kAcceptedPortTimeout = 10s;
 /// Bounds the memory and the handshakes that senders without a certificate can cause.
@@ -50,22 +52,22 @@ Result<> BackhaulDialer::dial_ground_nodes() {
   ASSIGN_OR_RETURN(std::vector<std::string> names,
                    tasks_.await_result<std::vector<std::string>>([this](TimePoint now) { return release_ports(now); }));
   if (!settings_.advertise.empty()) names.insert(names.begin(), settings_.advertise);
-  std::erase_if(resolutions_,
-                [&](const auto& entry) { return TimePoint::clock::now() >= entry.second.time + kResolutionLifetime; });
+  std::erase_if(resolutions_, [&](const auto& entry) { return std::ranges::count(names, entry.first) == 0; });
+  std::optional<SocketAddress> advertised_address;
   std::vector<std::string> errors;
   for (const std::string& name : names) {
-    if (!resolutions_.contains(name) && !tasks_.is_closed())
-      resolutions_[name] = {SocketAddress::parse_for_family(name, listen_->get_family()), TimePoint::clock::now()};
-    const Result<SocketAddress>& peer = resolutions_[name].address;
-    if (!peer) {
-      if (std::ranges::count(settings_.seeds, name) > 0) errors.push_back(peer.error().message);
+    const std::optional<Result<SocketAddress>> peer = tasks_.is_closed() ? std::nullopt : resolve_name(name);
+    if (!peer) continue;
+    if (!*peer) {
+      // A node need not resolve its own name, and a removed node's name stays in the records for a while.
+      if (std::ranges::count(settings_.seeds, name) > 0) errors.push_back(peer->error().message);
       continue;
     }
     // All nodes can have the same list of seeds, so one of them may be this node.
-    if (*peer == *listen_ || (!settings_.advertise.empty() && resolutions_[settings_.advertise].address == *peer))
-      continue;
+    if (name == settings_.advertise) advertised_address = **peer;
+    if (**peer == advertised_address || is_own_address(**peer, *listen_)) continue;
     RETURN_IF_ERROR(tasks_.await_result<void>([&](TimePoint now) {
-      dial_address(name, *peer, now);
+      dial_address(name, **peer, now);
       return Result<>();
     }));
   }
@@ -73,21 +75,49 @@ Result<> BackhaulDialer::dial_ground_nodes() {
   return make_error(ErrorCode::Unavailable, "backhaul.seeds: {}", fmt::join(errors, "; "));
 }
 
+std::optional<Result<SocketAddress>> BackhaulDialer::resolve_name(const std::string& name) {
+  const auto resolve = [name, family = listen_->get_family()] { return SocketAddress::parse_for_family(name, family); };
+  if (SocketAddress::is_numeric(name).value_or(true)) return resolve();
+  Resolution& resolution = resolutions_[name];
+  const TimePoint now = TimePoint::clock::now();
+  const bool starts_lookup = !resolution.lookup.valid() && now >= resolution.lookup_time + kResolutionLifetime;
+  if (starts_lookup) {
+    std::packaged_task task(resolve);
+    resolution.lookup = task.get_future();
+    resolution.lookup_time = now;
+    // A lookup cannot be cancelled, and a silent name server must delay neither the other names nor a stop.
+    std::thread(std::move(task)).detach();
+  }
+  if (resolution.lookup.valid() &&
+      resolution.lookup.wait_for(starts_lookup ? kLookupWaitDuration : Duration()) == std::future_status::ready)
+    resolution.address = resolution.lookup.get();
+  return resolution.address;
+}
+
 std::vector<std::string> BackhaulDialer::release_ports(TimePoint now) {
-  std::map<std::string, bool> addresses = node_.list_ground_addresses(now);
+  GroundAddresses addresses = node_.list_ground_addresses(now);
   for (auto& [index, port] : ports_) {
     if (!port.peer) continue;
-    if (has_session(index)) port.session_time = now;
-    const auto entry = addresses.find(port.dialed_address);
-    const bool is_needed = port.dialed_address.empty()
-                               ? now < port.session_time + kAcceptedPortTimeout
-                               : entry != addresses.end() && (has_session(index) || !entry->second);
-    if (!is_needed) release_port(index, now);
-    if (entry != addresses.end() && has_session(index)) entry->second = true;
+    const std::optional<NodeIdentity>& peer = node_.get_link(index).get_status().peer;
+    if (peer) port.session_time = now;
+    if (port.dialed_address.empty()) {
+      if (now >= port.session_time + kAcceptedPortTimeout) release_port(index, now);
+      continue;
+    }
+    auto entry = addresses.find(port.dialed_address);
+    // A seed that is no longer listed may be another name of a node that is.
+    if (entry == addresses.end() && peer)
+      entry = std::ranges::find(addresses, peer->id, &GroundAddresses::value_type::second);
+    if (entry == addresses.end() || (!peer && entry->second)) {
+      release_port(index, now);
+    } else if (peer) {
+      port.dialed_address = entry->first;
+      entry->second = peer->id;
+    }
   }
   std::vector<std::string> names;
-  for (const auto& [name, is_connected] : addresses) {
-    if (!is_connected) names.push_back(name);
+  for (const auto& [name, connected_node] : addresses) {
+    if (!connected_node) names.push_back(name);
   }
   return names;
 }

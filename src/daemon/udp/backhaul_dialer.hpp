@@ -2,6 +2,7 @@
 // that dials it (journal/backhaul.md).
 #pragma once
 
+#include <future>
 #include <map>
 #include <thread>
 
@@ -29,13 +30,16 @@ class BackhaulDialer {
     TimePoint session_time;             ///< When it last had a session, or got its peer.
   };
   struct Resolution {
-    Result<SocketAddress> address;
-    TimePoint time;
+    std::future<Result<SocketAddress>> lookup;     ///< Valid while a lookup runs.
+    std::optional<Result<SocketAddress>> address;  ///< The result of the last lookup that has ended.
+    TimePoint lookup_time = TimePoint::min();
   };
 
-  // These two run on thread_, because a resolver can block.
+  // These three run on thread_, because a resolver can block.
   Result<> open_socket();
   Result<> dial_ground_nodes();
+  /// Returns nullopt until the first lookup of `name` has ended.
+  std::optional<Result<SocketAddress>> resolve_name(const std::string& name);
 
   /// Frees the ports that are no longer needed, and returns the addresses that lack a session.
   std::vector<std::string> release_ports(TimePoint now);

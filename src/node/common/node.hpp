@@ -54,8 +54,8 @@ class Node : protected PortObserver {
   void set_configured_contacts(std::vector<PlannedContact> contacts, TimePoint now);
   /// Appends to NodeSettings::ports. Only a station or a ground node supports it.
   virtual void add_port(const PortSettings& port, TimePoint now);
-  /// Returns the addresses that the node should have ports for, each with whether it has a session with that node.
-  virtual std::map<std::string, bool> list_ground_addresses(TimePoint /*now*/) { return {}; }
+  /// Returns the addresses that the node should have ports for.
+  virtual GroundAddresses list_ground_addresses(TimePoint /*now*/) { return {}; }
   /// Call it in each step before an orderly stop. Returns true once the other nodes have taken over this node's work.
   virtual bool drain_work(TimePoint /*now*/) { return true; }
 

@@ -32,6 +32,9 @@ struct BackhaulSettings {
   std::string region;
 };
 
+/// Maps the address of a ground node to its ID if there is a session with that node, and otherwise to nullopt.
+using GroundAddresses = std::map<std::string, std::optional<NodeId>>;
+
 struct NodeSettings {
   std::string domain;  ///< Satellites only.
   /// Indexed by PortIndex. A satellite has one port per terminal. A station has one per antenna and one per ground

@@ -38,7 +38,7 @@ void GroundDirectory::write_records(backhaul::GroundReport& report) const {
   }
 }
 
-std::map<std::string, bool> GroundDirectory::list_addresses(TimePoint now) {
+GroundAddresses GroundDirectory::list_addresses(TimePoint now) {
   std::set<NodeId> connected_nodes;
   for (const auto& [port, records] : reported_records_) {
     connected_nodes.insert(ports_.get_status(port).peer->id);
@@ -59,13 +59,15 @@ std::map<std::string, bool> GroundDirectory::list_addresses(TimePoint now) {
   if (has_local_session || (!local_session_time_ && !records_.empty())) local_session_time_ = now;
   const bool dials_all_regions = now > local_session_time_.value_or(now) + kRegionTimeout;
 
-  std::map<std::string, bool> addresses;
+  GroundAddresses addresses;
   // Dialing the seeds at all times joins groups of nodes that have started apart.
   if (!has_region || !has_local_session) {
-    for (const std::string& seed : settings_.seeds) addresses[seed] = false;
+    for (const std::string& seed : settings_.seeds) addresses.try_emplace(seed);
   }
   for (const auto& [id, record] : records_) {
-    if (is_local(record) || dials_all_regions) addresses[record.address] |= connected_nodes.contains(id);
+    if (!is_local(record) && !dials_all_regions) continue;
+    std::optional<NodeId>& connected_node = addresses[record.address];
+    if (connected_nodes.contains(id)) connected_node = id;
   }
   return addresses;
 }

@@ -25,7 +25,7 @@ class GroundDirectory {
   /// Adds the records of this ground node and of those that it has a session with.
   void write_records(backhaul::GroundReport& report) const;
   /// As Node::list_ground_addresses().
-  std::map<std::string, bool> list_addresses(TimePoint now);
+  GroundAddresses list_addresses(TimePoint now);
 
  private:
   struct Record {

@@ -23,9 +23,7 @@ class GroundNode final : public Node {
   [[nodiscard]] OptionalTime get_wake_time() const override;
   void add_port(const PortSettings& port, TimePoint now) override;
   void set_wall_clock(WallClock wall_clock, TimePoint now) override;
-  std::map<std::string, bool> list_ground_addresses(TimePoint now) override {
-    return peers_.get_directory().list_addresses(now);
-  }
+  GroundAddresses list_ground_addresses(TimePoint now) override { return peers_.get_directory().list_addresses(now); }
   bool drain_work(TimePoint now) override;
   [[nodiscard]] NodeStatistics get_statistics() const override;
   [[nodiscard]] StoreSupervisor& get_store_supervisor() { return supervisor_; }

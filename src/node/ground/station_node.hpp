@@ -18,7 +18,7 @@ class StationNode final : public MeshNode {
 
   [[nodiscard]] OptionalTime get_wake_time() const override;
   void add_port(const PortSettings& port, TimePoint now) override;
-  std::map<std::string, bool> list_ground_addresses(TimePoint now) override { return directory_.list_addresses(now); }
+  GroundAddresses list_ground_addresses(TimePoint now) override { return directory_.list_addresses(now); }
   [[nodiscard]] NodeStatistics get_statistics() const override;
 
  private:
