@@ -43,7 +43,7 @@ These variants were rejected by reasoning, and not built:
 
 A file of several segments is an *upload* in the catalog, in the store with the fewest remaining bytes; that choice runs under the catalog's lock, so nodes see
 each other's. In a directory its blob is a hard link. A failed publication therefore loses no segment, which removes the old replacement records. A
-writer creates an empty file with the segment's hash before it opens the content, and the committer unlinks that name and then lists those files. This
+writer creates an empty file with the segment's hash before it opens the content, and the committer renames the directory and then lists those files. This
 keeps a late writer from changing a release without a transaction before each write.
 
 Every identity has the count 128, so satellites of 0.3.0 keep the heads of a growing list of stores. Entries are Protocol Buffers, so a second copy is a new
@@ -55,7 +55,7 @@ field, and an archive is the entries of one closed session.
 | --- | --- | --- |
 | Model: directories, objects, shared uploads, cancellations, two copies, a collector, a recovery and a forked catalog | 13 pairs of writers with up to 1 million states each, in 6 s; three triples with 12 to 26 million. It detects 13 planted defects | I had simplified the closer to void a claim that it could not pin, without revoking the blob. A recovery in the other catalog could publish it |
 | The real code, with an error, a power loss, a second node or a restore at every operation | A directory, a mock bucket, and both | A rename could outlive the creation of the tenant's directory. A sealed writer left its object. A product's cancellation read a destroyed result |
-| `simulate-faults --catalog` | 17,300 seeds, over several versions | A seal outlived the unsynced entry before it (seed 2009). Sessions that tied in recency probably hid a restored store (5340). Seed 23659 also fails without a catalog |
+| `simulate-faults --catalog` | Over 30,000 seeds, across several versions | A seal outlived the unsynced entry before it (seed 2009). Sessions that tied in recency probably hid a restored store (5340). A power loss brought back the staged link of a released file, which a faulty program then changed (106176). Seed 23659 also fails without a catalog |
 | Unit test of a joint restore | | The seal and the closure took the numbers of two lost entries, so the fleet's heads matched. The simulation's checker had the same mistake |
 | A review on real processes | | An open session hid a rollback that kept the incarnation. An adoption on a node without its volume overruled the others; it now challenges them first, through both the catalog and the store |
 | The system tests of the old store | | A copy of a store can have an entry without its file. Each session now records the store's inode or `Last-Modified` |
@@ -83,7 +83,8 @@ The first two gains come from batches of any single-segment files, and from runn
 | tmpfs | 3,874–4,368 a second | 4,454–6,266 | 0.83–0.89 ms, then 0.42–0.53 |
 | ext4 with a journal, on a loop device over a busy disk | 632–884 | 1,783–2,308 | 1.9–2.1 ms, then 1.2–1.6 |
 
-The target of 6,000 is not met on a disk. The satellite's intake alone took 1,445 a second on that volume in a busier minute, and 8,628 on tmpfs. On ext4 without a
+The target of 6,000 is not met on a disk. The satellite's intake alone took 1,445 a second on that volume in a busier minute, and 8,628 on tmpfs. Other programs' dirty
+pages often ruled out `syncfs`, so these runs also paid for threads and separate syncs. A mutex around the changes of directories gained nothing above the noise. On ext4 without a
 journal, the ground took 2.6 ms a file: a fifth of all time went to spinning on directory and rename locks, and a sixth to the search for an inode that was not recently deleted.
 
 ## What remains

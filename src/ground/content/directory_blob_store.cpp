@@ -1,5 +1,6 @@
 // Below .crossflow, a blob is publishing/TENANT/ATTEMPT/NAME, and an upload is staging/TENANT/FILE_ID.ATTEMPT/. The
-// blob of an upload is a hard link, so revoking it loses no segment, and clearing staging/ harms no release.
+// blob of an upload is a hard link, so revoking it loses no segment. A complete upload first moves to publishing/, so
+// that nothing that happens to staging/ harms a release.
 #include <linux/magic.h>
 #include <sys/stat.h>
 #include <sys/vfs.h>
@@ -19,8 +20,7 @@ namespace crossflow {
 namespace {
 
 constexpr std::string_view kRevokedSuffix = "-revoked";
-constexpr const char* kOpenContentName = "/open";
-constexpr const char* kCompleteContentName = "/complete";
+constexpr const char* kContentName = "/content";
 /// Concurrent syncs share the commits of the volume's journal.
 constexpr std::size_t kMaxSyncThreadCount = 32;
 
@@ -178,10 +178,10 @@ class DirectoryBlobStore final : public BlobStore {
   }
 
   Result<std::vector<Attempt>> list_blobs() override {
-    return list_attempts(kPublicationArea, [](const std::string& tenant, std::string_view name) {
-      if (name.ends_with(kRevokedSuffix)) name.remove_suffix(kRevokedSuffix.size());
-      return Attempt{{tenant}, std::string(name)};
-    });
+    std::vector<Attempt> attempts;
+    RETURN_IF_ERROR(add_attempts(kPublicationArea, attempts));
+    std::erase_if(attempts, [](const Attempt& attempt) { return !attempt.file.file_id.empty(); });
+    return attempts;
   }
 
   Result<std::string> start_upload(const Attempt& attempt, std::uint64_t size, std::uint64_t reserved_bytes) override {
@@ -194,7 +194,7 @@ class DirectoryBlobStore final : public BlobStore {
                                       const Digest& hash, ContentPieces content) override {
     const std::string directory = get_upload_path(upload.attempt);
     RETURN_IF_ERROR(file_system_.open_file(directory + "/" + get_intent_name(index, hash), OpenMode::Create));
-    ASSIGN_OR_RETURN(const auto output, file_system_.open_file(directory + kOpenContentName, OpenMode::Write));
+    ASSIGN_OR_RETURN(const auto output, file_system_.open_file(directory + kContentName, OpenMode::Write));
     // The read-back would find a truncation too, but only after the rest of the file had been sent.
     RETURN_IF_ERROR(check_staged_size(*output, upload.attempt, file.size));
     const ContentRange range{index * file.segment_bytes, file.get_segment_size(index),
@@ -210,13 +210,17 @@ class DirectoryBlobStore final : public BlobStore {
   /// No writer can open the content after its rename, and each one that has opened it has left its intent before.
   Result<std::unique_ptr<File>> complete_upload(const Upload& upload, const StagedFile& file,
                                                 const StoredSegments& segments) override {
-    const std::string directory = get_upload_path(upload.attempt);
-    const std::string path = directory + kCompleteContentName;
-    // A late start_upload() can have created the open content again, which must not replace the complete one.
-    const Result<> link = file_system_.link_file(directory + kOpenContentName, path);
-    RETURN_IF_ERROR(ignore_error(ErrorCode::NotFound, ignore_error(ErrorCode::AlreadyExists, link)));
-    RETURN_IF_ERROR(file_system_.sync_directory(directory));
-    RETURN_IF_ERROR(ignore_error(ErrorCode::NotFound, file_system_.remove_path(directory + kOpenContentName)));
+    const std::string directory = get_complete_upload_path(upload.attempt);
+    const std::string path = directory + kContentName;
+    RETURN_IF_ERROR(prepare_area(kPublicationArea, upload.attempt.file.tenant));
+    // A late start_upload() can have created the upload again, which does not replace the complete one.
+    const Result<> result =
+        file_system_.rename_directory(get_upload_path(upload.attempt), directory, /*leaves_tombstone=*/false);
+    forget_areas(result);
+    RETURN_IF_ERROR(ignore_error(ErrorCode::NotFound, ignore_error(ErrorCode::AlreadyExists, result)));
+    RETURN_IF_ERROR(file_system_.sync_directory(get_parent_path(directory)));
+    RETURN_IF_ERROR(ignore_error(ErrorCode::NotFound,
+                                 file_system_.sync_directory(get_parent_path(get_upload_path(upload.attempt)))));
     std::set<std::string> expected_names;
     for (const auto& [index, segment] : segments) expected_names.insert(get_intent_name(index, segment.hash.value()));
     ASSIGN_OR_RETURN(const auto names, file_system_.list_directory(directory));
@@ -234,13 +238,15 @@ class DirectoryBlobStore final : public BlobStore {
   }
 
   Result<bool> remove_upload(const Attempt& attempt, bool /*has_lost*/) override {
-    return remove_path(get_upload_path(attempt)).map([] { return true; });
+    RETURN_IF_ERROR(remove_path(get_upload_path(attempt)));
+    return remove_path(get_complete_upload_path(attempt)).map([] { return true; });
   }
 
   Result<std::vector<Attempt>> list_uploads() override {
-    return list_attempts(kStagingArea, [](const std::string& tenant, const std::string& name) {
-      return Attempt{{tenant, name.substr(0, name.rfind('.'))}, name.substr(name.rfind('.') + 1)};
-    });
+    std::vector<Attempt> attempts;
+    for (const std::string_view area : {kStagingArea, kPublicationArea}) RETURN_IF_ERROR(add_attempts(area, attempts));
+    std::erase_if(attempts, [](const Attempt& attempt) { return attempt.file.file_id.empty(); });
+    return attempts;
   }
 
   [[nodiscard]] std::string get_release_path(const Attempt& attempt, const std::string& name) const override {
@@ -286,6 +292,9 @@ class DirectoryBlobStore final : public BlobStore {
   [[nodiscard]] std::string get_upload_path(const Attempt& attempt) const {
     return get_path(attempt.get_key(kStagingArea));
   }
+  [[nodiscard]] std::string get_complete_upload_path(const Attempt& attempt) const {
+    return get_path(attempt.get_key(kPublicationArea));
+  }
   [[nodiscard]] std::string get_tenant_path(const FileKey& key) const { return root_ + "/" + key.tenant; }
   [[nodiscard]] std::string get_published_path(const FileKey& key) const {
     return get_tenant_path(key) + "/" + key.file_id;
@@ -319,14 +328,19 @@ class DirectoryBlobStore final : public BlobStore {
     return file->sync_data();
   }
 
-  Result<std::vector<Attempt>> list_attempts(std::string_view area, const auto& parse_name) {
-    std::vector<Attempt> attempts;
+  /// A blob's name has no file ID.
+  Result<> add_attempts(std::string_view area, std::vector<Attempt>& attempts) {
     ASSIGN_OR_RETURN(const auto tenants, list_entries(std::string(area)));
     for (const std::string& tenant : tenants) {
-      ASSIGN_OR_RETURN(const auto names, list_entries(fmt::format("{}/{}", area, tenant)));
-      for (const std::string& name : names) attempts.push_back(parse_name(tenant, name));
+      ASSIGN_OR_RETURN(auto names, list_entries(fmt::format("{}/{}", area, tenant)));
+      for (std::string& name : names) {
+        if (name.ends_with(kRevokedSuffix)) name.resize(name.size() - kRevokedSuffix.size());
+        const std::size_t separator = name.rfind('.');
+        attempts.push_back(
+            {{tenant, separator == std::string::npos ? "" : name.substr(0, separator)}, name.substr(separator + 1)});
+      }
     }
-    return attempts;
+    return {};
   }
 
   /// Creates `area`/`tenant`, where a new file inherits the access and the quota project of the tenant's directory.
@@ -435,7 +449,7 @@ class DirectoryBlobStore final : public BlobStore {
 
   /// A link alters the change time, so the modification time shows that no write came between.
   Result<> link_upload(Blob& blob, const std::string& path) {
-    const std::string source = get_upload_path(*blob.upload) + kCompleteContentName;
+    const std::string source = get_complete_upload_path(*blob.upload) + kContentName;
     ASSIGN_OR_RETURN(const std::uint64_t previous_time, read_modification_time(file_system_, source));
     ASSIGN_OR_RETURN(const auto content, file_system_.open_file(source, OpenMode::Read));
     ASSIGN_OR_RETURN(const ChangeTime change_time, content->get_change_time());
@@ -459,7 +473,7 @@ class DirectoryBlobStore final : public BlobStore {
 
   Result<> create_upload(const Attempt& attempt, std::uint64_t size, std::uint64_t reserved_bytes) {
     const std::string directory = get_upload_path(attempt);
-    const std::string path = directory + kOpenContentName;
+    const std::string path = directory + kContentName;
     RETURN_IF_ERROR(prepare_area(kStagingArea, attempt.file.tenant));
     RETURN_IF_ERROR(ignore_error(ErrorCode::AlreadyExists, file_system_.create_directory(directory)));
     ASSIGN_OR_RETURN(const auto file, file_system_.open_file(path, OpenMode::Create));

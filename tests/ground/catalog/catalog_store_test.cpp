@@ -213,6 +213,16 @@ TEST(CatalogStoreTest, DeletedTombstoneMakesAPublicationUnresolvedInsteadOfRepea
   EXPECT_THAT(site.take_releases(file.key.file, file.release.name), IsEmpty());
 }
 
+TEST(CatalogStoreTest, StagingHasNoLinkToAPublishedFile) {
+  CatalogSite site("d", 1);
+  // The node dies directly after its rename.
+  EXPECT_FALSE(make_large_file(1).deliver_file(
+      *site.start_process({[&] { return !*site.observer->has_path("store-0/acme/1"); }})));
+  EXPECT_TRUE(*site.observer->has_path("store-0/acme/1"));
+  site.lose_power();
+  EXPECT_THAT(read_tree(*site.observer, "store-0/.crossflow/staging/acme"), IsEmpty());
+}
+
 TEST(CatalogStoreTest, OccupiedPathDelaysOnlyItsFileAndKeepsItsSegments) {
   CatalogSite site("d", 1);
   const auto store = site.start_process();
