@@ -1,6 +1,11 @@
 # Functions that declare modules, tests and benchmarks. Each takes every source file of the calling directory.
 
 add_compile_options(-Wall -Wextra -Wshadow -Werror -Wno-missing-field-initializers)
+if(CMAKE_SYSTEM_PROCESSOR STREQUAL x86_64)
+  # Each packet counts the bits of several row masks. Without the instruction, each count is a library call.
+  # The option applies to all targets, because Clang rejects a precompiled header with other target features.
+  add_compile_options(-mpopcnt)
+endif()
 
 # Shortens a build from scratch. It is off because ccache does not cache the resulting objects, and GCC rejects a header
 # that is shared between targets with different definitions. The Clang presets turn it on (journal/fuzzing.md).
