@@ -1,7 +1,9 @@
 """An operator's mistakes with a catalog and its stores cause an error, and never a wrong answer or a leak."""
 
+import fcntl
 import shutil
 import subprocess
+import uuid
 from urllib.parse import quote, urlencode
 
 import pytest
@@ -135,3 +137,17 @@ def test_unusual_names_and_metadata_stay_text_in_postgres(fleet):
             page = site.ground.send_request("GET", "/v1/releases?" + urlencode(metadata, quote_via=quote)).json
             assert [(release["name"], release["metadata"]) for release in page["releases"]] == [(name, {text: text})]
         site.ground.stop()
+
+
+def test_sqlite_catalog_that_is_open_on_another_machine_is_refused(site):
+    site.send_file("before")
+    site.ground.stop()
+    with (site.directory / "catalog.db-incarnation").open("wb", buffering=0) as file:  # As a process of that machine.
+        file.write(bytes(8) + str(uuid.uuid4()).encode())
+        with open(file.name, "rb") as reader:
+            fcntl.lockf(reader, fcntl.LOCK_SH)
+            site.ground.start()
+            wait_until(lambda: "open on another machine" in str(site.ground.get_faults()))
+            assert "open on another machine" in site.run_command("releases", "list", exit_code=1).stderr
+    site.send_file("after")
+    assert site.run_releases("list") == ["before", "after"]

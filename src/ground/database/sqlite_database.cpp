@@ -6,6 +6,7 @@
 #include "base/core/posix.hpp"
 #include "base/crypto/secure_random.hpp"
 #include "base/sqlite/sqlite_vfs.hpp"
+#include "daemon/process/boot_time.hpp"
 #include "ground/database/drivers.hpp"
 #include "ground/database/sqlite_connection.hpp"
 
@@ -44,11 +45,24 @@ class SqliteDatabase : public Database {
 };
 
 /// Every process that may write holds a shared lock on PATH-incarnation. The first one writes a new random value into
-/// it, because the database may have been restored while no process had it open.
+/// it, because the database may have been restored while no process had it open, and then its boot ID.
 class IncarnationLock {
  public:
+  /// SQLite shares the index of its log through memory, so a second machine would read stale pages or corrupt the file.
+  static Result<> check_machine(const std::string& database_path) {
+    const FileDescriptor file(::open((database_path + kSuffix).c_str(), O_RDONLY | O_CLOEXEC | O_NOFOLLOW));
+    struct flock range{.l_type = F_WRLCK, .l_whence = SEEK_SET};
+    if (!file || ::fcntl(file.get(), F_OFD_GETLK, &range) != 0 || range.l_type != F_RDLCK) return {};
+    const std::string boot_id = read_current_boot_time().boot_id;
+    std::string holder_boot_id(boot_id.size(), '\0');
+    const ssize_t size = ::pread(file.get(), holder_boot_id.data(), boot_id.size(), sizeof(std::uint64_t));
+    if (size <= 0 || holder_boot_id == boot_id) return {};
+    return make_error(ErrorCode::Io, "catalog {} is open on another machine; several machines need PostgreSQL",
+                      database_path);
+  }
+
   static Result<IncarnationLock> acquire(const std::string& database_path, const struct stat& database_status) {
-    const std::string path = database_path + "-incarnation";
+    const std::string path = database_path + kSuffix;
     IncarnationLock lock;
     lock.file_ =
         FileDescriptor(::open(path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC | O_NOFOLLOW, database_status.st_mode & 0777));
@@ -63,7 +77,10 @@ class IncarnationLock {
     };
     std::uint64_t value = draw_secure_seed();
     const bool is_first = set_lock(F_OFD_SETLK, F_WRLCK);
-    if ((is_first && ::pwrite(descriptor, &value, sizeof(value), 0) != sizeof(value)) ||
+    const std::string text =
+        std::string(reinterpret_cast<const char*>(&value), sizeof(value)) + read_current_boot_time().boot_id;
+    if ((is_first && (::pwrite(descriptor, text.data(), text.size(), 0) != std::ssize(text) ||
+                      ::ftruncate(descriptor, std::ssize(text)) != 0)) ||
         !set_lock(F_OFD_SETLKW, F_RDLCK) || ::pread(descriptor, &value, sizeof(value), 0) != sizeof(value)) {
       return make_errno_error(ErrorCode::Io, "cannot update {}", path);
     }
@@ -75,6 +92,8 @@ class IncarnationLock {
   [[nodiscard]] const std::string& get_incarnation() const { return incarnation_; }
 
  private:
+  static constexpr const char* kSuffix = "-incarnation";
+
   FileDescriptor file_;
   std::string incarnation_;
 };
@@ -112,6 +131,7 @@ class SharedSqliteDatabase final : public SqliteDatabase {
     if (is_writable_) {
       ASSIGN_OR_RETURN(file->lock, IncarnationLock::acquire(path_, status));
     }
+    RETURN_IF_ERROR(IncarnationLock::check_machine(path_));
     return file_ = file;
   }
 

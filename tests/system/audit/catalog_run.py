@@ -23,7 +23,8 @@ from minio_server import BUCKET, MinioServer
 from postgres_server import PostgresServer
 
 SEGMENT_BYTES = 5 << 20
-COMMON_FAULTS = ("kill_ground", "pause_ground", "unmount_store", "adopt_stores", "restore_catalog", "remove_catalog")
+COMMON_FAULTS = ("kill_ground", "pause_ground", "unmount_store", "skip_store", "adopt_stores", "restore_catalog",
+                 "remove_catalog")
 SQLITE_FAULTS = ("restore_open_catalog",)
 POSTGRES_FAULTS = ("restart_primary", "pause_primary", "promote_standby")
 BUCKET_FAULTS = ("restart_bucket",)
@@ -168,13 +169,31 @@ class CatalogSite:
         self.wait_randomly()
         process.send_signal(signal.SIGCONT)
 
-    def unmount_store(self) -> None:
-        directory, unmounted = self.random.choice(self.directories), self.fleet.directory / "unmounted"
+    @contextmanager
+    def hide_store(self) -> Iterator[None]:
+        """Leaves an empty mount point, while the tenant keeps reading the store."""
+        index, unmounted = self.random.randrange(len(self.directories)), self.fleet.directory / "unmounted"
+        directory = self.directories[index]
         with self.tenant.lock:
-            directory.rename(unmounted)
+            self.directories[index] = directory.rename(unmounted)
             directory.mkdir()
-            self.wait_randomly()
-            unmounted.rename(directory)  # Fails if a node has written into the mount point.
+        yield
+        with self.tenant.lock:
+            self.directories[index] = unmounted.rename(directory)  # Fails if a node has written into the mount point.
+
+    def unmount_store(self) -> None:
+        with self.hide_store():
+            self.wait_for_receipts()
+
+    def skip_store(self) -> None:
+        """Restarts the database while a store is down."""
+        with self.hide_store():
+            with self.kill_nodes(len(self.grounds)):
+                if self.servers:
+                    self.restart_primary()
+            wait_until(lambda: self.grounds[0].send_request("POST", "/v1/stores/skip").status == 200, interval_s=0.5)
+            self.wait_for_receipts()
+        self.wait_randomly()
 
     def adopt_stores(self) -> None:
         self.random.choice(self.grounds).send_request("POST", "/v1/stores/adopt")
@@ -221,7 +240,11 @@ class CatalogSite:
     def promote_standby(self) -> None:
         """Both servers are primaries for a while. The former one then becomes the standby."""
         former, successor = self.servers
+        if self.random.random() < 0.5:
+            former.send_signal(signal.SIGSTOP)
         successor.promote_standby()
+        self.wait_randomly()
+        former.send_signal(signal.SIGCONT)
         self.wait_randomly()
         if self.random.random() < 0.5:
             self.kill_ground()
