@@ -17,7 +17,7 @@ class TestCatalog : public OpenCatalog {
     database = require_value(open_database(server_ ? server_->get_uri() : get_path("catalog"), DatabaseAccess::Create));
     require_value(create_schema(*database));
     std::filesystem::create_directories(get_path("store/.crossflow"));
-    std::ofstream(get_path("store/.crossflow/format")) << "test";
+    std::ofstream(get_path("store/.crossflow/format")) << kCatalogStoreFormat;
     run_write(
         {{"INSERT INTO stores (store_id, location, state, generation, creation_time_ms, identity_id, lineage_id,"
           " adoption_epoch, recorded_epoch, imported_epoch) VALUES (0, $1, 'active', 1, 1, 1, 1, 0, 0, 0)",

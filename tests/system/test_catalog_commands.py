@@ -161,6 +161,19 @@ def test_cursor_and_delivery_continue_after_a_restart_of_the_catalog(site):
     assert read_tree(site.inbox) == {"before": "before", "after": "after"}
 
 
+def test_delivery_that_follows_waits_for_a_catalog_that_is_down_at_its_start(site):
+    site.send_file("scene")
+    site.ground.stop()
+    path = site.directory / "store/.crossflow/catalog.sqlite"
+    site.postgres.kill_process() if site.postgres else path.rename(site.directory / "absent")
+    arguments = "releases", "deliver", "--follow", "--json", "--tenant", TENANT, "--to", "inbox"
+    with run_in_background(site, *arguments, stderr=subprocess.PIPE) as process:
+        assert "retrying" in process.stderr.readline()
+        site.postgres.start_process() if site.postgres else (site.directory / "absent").rename(path)
+        site.ground.start()
+        assert json.loads(process.stdout.readline())["file_id"] == "scene"
+
+
 def test_restore_of_a_backup_repeats_later_deliveries_and_omits_nothing(site, webhook, monkeypatch):  # noqa: F811
     """Follows docs/catalog.md."""
     monkeypatch.setenv("no_proxy", "*")

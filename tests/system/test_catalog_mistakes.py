@@ -7,11 +7,12 @@ import uuid
 from urllib.parse import quote, urlencode
 
 import pytest
-from audit.catalog_run import copy_database
-from local_fleet import TENANT, run_crossflow, wait_until
+from audit.catalog_run import copy_database, record_catalog_run
+from audit.checks import find_violations
+from local_fleet import BINARY, TENANT, run_crossflow, wait_until
 from postgres_server import PostgresServer
-from test_catalog_recovery import Site, remove_database
-from test_tenant_delivery import TenantFixture
+from test_catalog_recovery import Site, adopt_stores, remove_database
+from test_tenant_delivery import TenantFixture, read_tree
 
 
 @pytest.fixture
@@ -53,6 +54,13 @@ def restart_ground(ground, **store_settings):
     ground.start()
 
 
+def test_short_audit_with_a_restore_under_load_finds_no_violation(fleet):
+    fleet.catalog = ""
+    history = record_catalog_run(fleet, 1, 1, False, False, fault_names=["restore_open_catalog"])
+    assert {"acknowledged", "conflict"} <= {event.outcome for event in history if event.kind == "final"}
+    assert find_violations(history) == {}
+
+
 def test_restore_into_an_open_sqlite_catalog_loses_no_release(site):
     site.send_file("before")
     back_up_catalog(site)
@@ -72,15 +80,47 @@ def test_fetch_from_swapped_stores_fails(fleet, pair):
     assert "was created as store" in run_crossflow(*arguments, cwd=fleet.directory, exit_code=4).stderr
 
 
-def test_fetch_from_a_restored_store_fails(site):
-    site.send_file("before")
+def back_up_store(site):
+    """Then releases a file that the backup lacks."""
     site.ground.stop()
     subprocess.run(["cp", "-a", "store", "backup"], cwd=site.directory, check=True)
     site.ground.start()
     site.send_file("after")
+
+
+def restore_store(site):
     site.ground.stop()
     shutil.rmtree(site.directory / "store")
     (site.directory / "backup").rename(site.directory / "store")
+
+
+def test_retention_removes_nothing_from_a_backup_of_the_store(site):
+    site.send_file("before")
+    back_up_store(site)
+    site.run_releases("deliver", "--to", "inbox")
+    arguments = "deliver", "--to", "inbox", "--remove-after", "0s"
+    run_crossflow("releases", *arguments, "--tenant", TENANT, "--store", "backup", cwd=site.directory, exit_code=1)
+    assert read_tree(site.directory / "backup" / TENANT) == {"before/before": "before"}
+    site.run_releases(*arguments)
+    assert read_tree(site.directory / "store" / TENANT) == {}
+
+
+def test_delivered_and_removed_file_is_acknowledged_again_after_an_adoption(site):
+    site.send_file("before")
+    site.run_releases("deliver", "--to", "inbox", "--remove-after", "0s")
+    back_up_store(site)
+    restore_store(site)
+    site.ground.start()
+    adopt_stores(site.ground)
+    site.source.send_files("--file-id", "before", "--name", "before", "-", input="before")
+    wait_until(lambda: site.source.get_report()["spool"]["files"] == 0 or "publication" in site.ground.get_faults())
+    assert "before" in site.run_releases("list")
+
+
+def test_fetch_from_a_restored_store_fails(site):
+    site.send_file("before")
+    back_up_store(site)
+    restore_store(site)
     arguments = "releases", "fetch", "--ca", "keys/ca.crt", "--output", "copies"
     assert "it is restored" in site.run_command(*arguments, exit_code=4).stderr
 
@@ -151,3 +191,69 @@ def test_sqlite_catalog_that_is_open_on_another_machine_is_refused(site):
             assert "open on another machine" in site.run_command("releases", "list", exit_code=1).stderr
     site.send_file("after")
     assert site.run_releases("list") == ["before", "after"]
+
+
+def test_catalog_that_precedes_the_epoch_of_its_store_answers_no_query(site):
+    site.send_file("before")
+    back_up_catalog(site)
+    restart_ground(site.ground)
+    site.send_file("after")
+    restore_catalog(site)
+    site.ground.start()
+    wait_until(lambda: "later state" in str(site.ground.get_faults()))
+    assert site.ground.send_request("GET", "/v1/releases").status == 503
+    adopt_stores(site.ground)
+    assert site.run_releases("list") == ["before", "after"]
+
+
+def test_delivered_and_removed_file_is_not_pending_after_a_restore(site):
+    deliver = "deliver", "--to", "inbox", "--remove-after", "0s"
+    site.send_file("before")
+    back_up_catalog(site)
+    assert site.run_releases(*deliver) == ["before"]
+    restore_catalog(site)
+    site.ground.start()
+    site.send_file("new")
+    site.run_releases(*deliver)
+    assert read_tree(site.inbox) == {"before": "before", "new": "new"}
+
+
+@pytest.mark.parametrize("setting", ["catalog", "locations"])
+def test_adoption_by_a_misconfigured_node_does_not_overrule_a_working_one(fleet, pair, setting):
+    working, misconfigured = pair.grounds
+    (fleet.directory / "mount-point").mkdir()
+    values = {"catalog": fleet.directory / "other.db", "locations": [fleet.directory / "mount-point", pair.stores[1]]}
+    restart_ground(misconfigured, **{setting: values[setting]})
+    wait_until(misconfigured.get_faults)
+    wait_until(lambda: misconfigured.send_request("POST", "/v1/stores/adopt?create=true").status != 503)
+    release_next_file(pair)
+    command = [BINARY, "releases", "verify", "--ca", "keys/ca.crt", "--catalog", "catalog.db"]
+    output = subprocess.run(command, cwd=fleet.directory, capture_output=True, text=True).stdout
+    assert output.count(": OK") == pair.file_count
+    assert working.get_faults() == {}
+
+
+def test_restores_leave_one_copy_of_a_file_in_its_destination(site):
+    site.send_file("scene")
+    for index in range(4):
+        back_up_catalog(site)
+        site.run_releases("deliver", "--to", "inbox")
+        restore_catalog(site)
+        site.ground.start()
+        site.send_file(f"new-{index}")
+    site.run_releases("deliver", "--to", "inbox")
+    assert sorted(read_tree(site.inbox).values()) == ["new-0", "new-1", "new-2", "new-3", "scene"]
+
+
+@pytest.mark.xfail(strict=True, reason="a rebuild reads only the journal")
+def test_rebuild_from_a_damaged_journal_reports_the_file_that_it_omits(site):
+    site.send_file("scene")
+    site.ground.stop()
+    [entry] = site.directory.glob("store/.crossflow/journal/*/2")
+    entry.write_bytes(entry.read_bytes()[:-1])
+    remove_database(site)
+    site.ground.start()
+    adopt_stores(site.ground)
+    site.send_file("new")
+    command = [BINARY, "releases", "verify", "--ca", "keys/ca.crt", "--store", "store"]
+    assert "scene" in subprocess.run(command, cwd=site.directory, capture_output=True, text=True).stdout

@@ -81,12 +81,14 @@ Result<std::optional<EpochRecord>> read_latest_epoch_record(BlobStore& store) {
   return record;
 }
 
-Result<> write_epoch_record(BlobStore& store, const EpochRecord& record, const std::string& catalog_location) {
+Result<> write_epoch_record(BlobStore& store, const EpochRecord& record, const std::string& catalog_location,
+                            bool may_create) {
   const auto create_record = [&](const std::string& key, std::string_view text) {
     return ignore_error(ErrorCode::AlreadyExists, store.create_record(key, text));
   };
   ASSIGN_OR_RETURN(const bool exists, has_catalog_store(store));
   if (!exists) {
+    if (!may_create) return make_error(ErrorCode::Unavailable, "it has vanished during the recovery");
     RETURN_IF_ERROR(store.create_store());
     RETURN_IF_ERROR(create_record(kFormatKey, kCatalogStoreFormat));
   }

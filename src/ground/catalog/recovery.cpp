@@ -1,6 +1,7 @@
 #include "ground/catalog/recovery.hpp"
 
 #include <thread>
+#include <tuple>
 #include <utility>
 
 #include "ground/catalog/session_closer.hpp"
@@ -48,6 +49,12 @@ Result<> check_store(Database& database, BlobStore& store, const StoreRow& row, 
     return make_error(ErrorCode::Conflict, "it is not the store {:016x} that the catalog names", identity.id);
   if (results[0].rows.empty()) {
     database.refresh_primary();
+    // A superseded catalog must neither answer queries nor commit into the stores that lack the later record.
+    std::ignore =
+        database.run_write({{"UPDATE catalog_state SET is_recovered = 0, incarnation = '' WHERE epoch <= $1"
+                             " AND incarnation <> '' AND NOT EXISTS"
+                             " (SELECT 1 FROM epochs WHERE epoch = $1 AND nonce = $2)",
+                             {record->epoch, record->nonce}}});
     return make_error(ErrorCode::Conflict, "it has been used with another catalog than {}, or with a later state of it",
                       database.get_name());
   }
@@ -74,7 +81,8 @@ Result<> record_epoch(Database& database, const CatalogLocation& location, const
   ASSIGN_OR_RETURN(const auto rows, database.read_rows({"SELECT nonce FROM epochs WHERE epoch = $1", {state.epoch}}));
   if (rows.empty()) return make_error(ErrorCode::Unavailable, "the catalog has lost epoch {}", state.epoch);
   const EpochRecord record{state.epoch, rows[0][0].get_unsigned(), state.stores, store_index};
-  RETURN_IF_ERROR(write_epoch_record(*location.store, record, location.catalog_location));
+  const bool may_create = state.stores[store_index].recorded_epoch == 0;
+  RETURN_IF_ERROR(write_epoch_record(*location.store, record, location.catalog_location, may_create));
   const TransactionResult results =
       database.run_write({make_epoch_assertion(state.epoch),
                           {"UPDATE stores SET recorded_epoch = $1 WHERE store_id = $2", {state.epoch, store_index}}});
@@ -330,6 +338,8 @@ Result<std::vector<std::size_t>> Recovery::adopt_stores(std::optional<std::size_
     if (row->adoption_epoch == epoch && store_index.value_or(index) != index)
       return make_error(ErrorCode::Conflict, "store {} needs an adoption too, so omit the index", location);
     adopted.stores.push_back(*row);
+    // If the store vanishes before its recovery, its empty mount point must not pass for a new store.
+    if (records[index]) adopted.stores.back().recorded_epoch = records[index]->epoch;
     if (row->adoption_epoch == epoch || index >= state.stores.size() || !check_store_and_heads(state.stores[index], {}))
       faulty_indices.push_back(index);
   }

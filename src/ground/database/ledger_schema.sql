@@ -68,7 +68,7 @@ CREATE TABLE IF NOT EXISTS files (
   store_id BIGINT NOT NULL,
   claim_number BIGINT NOT NULL,         -- With the file ID, names the proposal that won.
   session_id BIGINT NOT NULL,
-  entry_number BIGINT NOT NULL,         -- The journal entry of the proposal, or 0 once an operator has confirmed it.
+  entry_number BIGINT NOT NULL,         -- The journal entry of the proposal, or 0 once an operator or a delivery confirms it.
   size BIGINT NOT NULL,
   accept_time BIGINT NOT NULL,
   release_time BIGINT NOT NULL,

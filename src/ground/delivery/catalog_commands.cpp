@@ -3,6 +3,7 @@
 #include <sys/resource.h>
 
 #include <filesystem>
+#include <thread>
 
 #include "base/naming/s3_scheme.hpp"
 #include "ground/delivery/delivery_command.hpp"
@@ -75,6 +76,19 @@ Result<> process_named_files(DeliveryScheduler& scheduler, const ReleaseOptions&
       .get_first_failure();
 }
 
+/// With `should_wait`, outlasts an outage or a recovery, and waits for a ground node to create the catalog.
+Result<std::unique_ptr<OpenCatalog>> open_recovered_catalog(const CatalogAddress& address, bool should_wait) {
+  for (std::string last_warning;; std::this_thread::sleep_for(kIdleInterval)) {
+    auto catalog = OpenCatalog::open(address, DatabaseAccess::Write);
+    const Result<> result = catalog.and_then([](auto& opened) { return opened->start_query().map([](auto&&) {}); });
+    if (result) return catalog;
+    const ErrorCode code = result.error().code;
+    if (!should_wait || (code != ErrorCode::Unavailable && code != ErrorCode::NotFound))
+      return tl::make_unexpected(result.error());
+    warn_about_retry(result, last_warning);
+  }
+}
+
 Result<> run_scheduler(DeliveryScheduler& scheduler, bool should_follow) {
   for (std::string last_warning;; scheduler.wait_for_work(kIdleInterval)) {
     const Result<bool> has_work = scheduler.run_step(TimePoint::clock::now(), WallTime::clock::now());
@@ -90,7 +104,7 @@ Result<> run_deliver_command(const CatalogAddress& address, const ReleaseOptions
   DeliveryReporter reporter(options);
   ASSIGN_OR_RETURN(SchedulerSettings settings, make_settings(options, reporter));
   ASSIGN_OR_RETURN(const auto start_time, parse_time_option("--since", options.start_time));
-  ASSIGN_OR_RETURN(const auto catalog, OpenCatalog::open(address, DatabaseAccess::Write));
+  ASSIGN_OR_RETURN(const auto catalog, open_recovered_catalog(address, options.should_follow));
   ASSIGN_OR_RETURN(const CatalogReader reader, catalog->start_query());
   settings.thread_count = select_thread_count(options, reader);
   DeliveryTable table(*catalog, *options.tenant);

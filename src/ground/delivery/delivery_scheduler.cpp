@@ -218,15 +218,23 @@ bool DeliveryScheduler::run_job(const CatalogReader& reader, LaneKind kind, cons
   }
   Result<DeliveryRow> delivery = DeliveryTable::parse_delivery(reader, row);
   const Result<bool> result = delivery.and_then([&](DeliveryRow& parsed) -> Result<bool> {
-    if (kind != LaneKind::Removal) return deliver_file(parsed);
-    // The path of a lost release may belong to a later release of its file ID.
-    if (parsed.release.outcome != FileOutcome::Lost) RETURN_IF_ERROR(catalog_.stores.remove_release(parsed.release));
-    return table_.change_queue(parsed, "removal", {}).map([] { return true; });
+    return kind == LaneKind::Removal ? remove_file(parsed).map([] { return true; }) : deliver_file(parsed);
   });
   if (result) return *result;
   settings_.report_failure(kind == LaneKind::Removal ? "removal" : "",
                            delivery ? delivery->release.record.key.file.file_id : "*", result.error());
   return false;
+}
+
+Result<> DeliveryScheduler::remove_file(const DeliveryRow& delivery) {
+  const ListedRelease& release = delivery.release;
+  // The path of a lost release may belong to a later release of its file ID.
+  if (release.outcome == FileOutcome::Lost) return table_.change_queue(delivery, "removal", {});
+  // A backup or another fleet's store can have a file at the same path. For a bucket, that would cost five requests.
+  ASSIGN_OR_RETURN(const BlobStore* const store, catalog_.stores.get_store(release.store_location));
+  if (!store->is_remote()) RETURN_IF_ERROR(catalog_.check_store(release));
+  RETURN_IF_ERROR(catalog_.stores.remove_release(release));
+  return table_.record_removal(delivery);
 }
 
 Result<bool> DeliveryScheduler::deliver_file(DeliveryRow& delivery) {

@@ -81,6 +81,7 @@ class DeliveryScheduler {
   /// Returns false after a failure, which it has reported, or if another process has the job.
   bool run_job(const CatalogReader& reader, LaneKind kind, const SqlRow& row);
   Result<bool> deliver_file(DeliveryRow& delivery);
+  Result<> remove_file(const DeliveryRow& delivery);
 
   OpenCatalog& catalog_;
   DeliveryTable& table_;

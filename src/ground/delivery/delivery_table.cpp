@@ -200,6 +200,16 @@ Result<> DeliveryTable::change_queue(const DeliveryRow& delivery, const char* qu
   return {};
 }
 
+Result<> DeliveryTable::record_removal(const DeliveryRow& delivery) {
+  const std::vector<SqlValue> parameters{tenant_, delivery.release.record.key.file.file_id, delivery.sequence};
+  RETURN_IF_ERROR(run_write(
+      {{"UPDATE deliveries SET queue = NULL WHERE tenant = $1 AND sequence = $3 AND file_id = $2 AND queue = 'removal'",
+        parameters},
+       {fmt::format("UPDATE files SET entry_number = 0 WHERE {} AND outcome = 'release'", kFileCondition),
+        parameters}}));
+  return {};
+}
+
 Result<std::int64_t> DeliveryTable::run_write(Statements statements) {
   PendingWrite write{std::move(statements)};
   PendingWrite* const items[] = {&write};

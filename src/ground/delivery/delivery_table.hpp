@@ -68,6 +68,8 @@ class DeliveryTable {
 
   /// Moves the row from the queue `queue` to `next_queue`, which may be NULL.
   Result<> change_queue(const DeliveryRow& delivery, const char* queue, SqlValue next_queue);
+  /// Also confirms the publication, so that the absence of the file makes it unresolved in no restored store.
+  Result<> record_removal(const DeliveryRow& delivery);
   /// Returns the number of rows that the first statement has changed.
   Result<std::int64_t> run_write(Statements statements);
   [[nodiscard]] const std::string& get_tenant() const { return tenant_; }

@@ -34,15 +34,7 @@ class CatalogSource final : public ReleaseSource {
     return query_usage(reader, tenant, period, /*includes_entitlements=*/true).map(encode_usage_response);
   }
 
-  Result<> check_store(const ListedRelease& release) override {
-    ASSIGN_OR_RETURN(const CatalogState state, read_catalog_state(*catalog_->database));
-    ASSIGN_OR_RETURN(BlobStore* const store, catalog_->stores.get_store(release.store_location));
-    std::optional<EntryName> latest_entry;
-    const Result<> result =
-        crossflow::check_store(*catalog_->database, *store, state.stores.at(release.record.store_index), latest_entry);
-    if (result) return {};
-    return make_error(ErrorCode::Unavailable, "store {}: {}", release.store_location, result.error().message);
-  }
+  Result<> check_store(const ListedRelease& release) override { return catalog_->check_store(release); }
 
  private:
   const std::unique_ptr<OpenCatalog> catalog_;
@@ -107,6 +99,16 @@ Result<std::unique_ptr<OpenCatalog>> OpenCatalog::open(const CatalogAddress& add
   for (int count = 0; count < kMaxRecoveryPollCount && !catalog->start_query(); ++count)
     std::this_thread::sleep_for(100ms);
   return catalog;
+}
+
+Result<> OpenCatalog::check_store(const ListedRelease& release) {
+  ASSIGN_OR_RETURN(const CatalogState state, read_catalog_state(*database));
+  ASSIGN_OR_RETURN(BlobStore* const store, stores.get_store(release.store_location));
+  std::optional<EntryName> latest_entry;
+  const Result<> result =
+      crossflow::check_store(*database, *store, state.stores.at(release.record.store_index), latest_entry);
+  if (result) return {};
+  return make_error(ErrorCode::Unavailable, "store {}: {}", release.store_location, result.error().message);
 }
 
 Result<std::unique_ptr<ReleaseSource>> open_release_source(const CatalogAddress& address,

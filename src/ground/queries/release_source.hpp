@@ -16,8 +16,7 @@ class ReleaseSource {
   virtual Result<ListedRelease> read_release(const FileKey& key) = 0;
   /// Returns a result of encode_usage_response().
   virtual Result<std::string> read_usage(const std::optional<std::string>& tenant, Period period) = 0;
-  /// Fails if the store of `release` is another one than the catalog names, or is restored. An absent file is then no
-  /// evidence of its removal. A tenant cannot read the records that show this.
+  /// As OpenCatalog::check_store(). A tenant cannot read the records for that.
   virtual Result<> check_store(const ListedRelease& /*release*/) { return {}; }
 };
 
@@ -35,6 +34,9 @@ struct OpenCatalog {
   /// Fails unless the database has this version's schema.
   static Result<std::unique_ptr<OpenCatalog>> open(const CatalogAddress& address, DatabaseAccess access);
   Result<CatalogReader> start_query() { return CatalogReader::open(*database, stores, store_locations); }
+  /// Fails if the store of `release` is another one than the catalog names, or is restored. An absent file is then no
+  /// evidence of its removal.
+  Result<> check_store(const ListedRelease& release);
 
   std::shared_ptr<Database> database;
   CatalogReader::StoreLocations store_locations;

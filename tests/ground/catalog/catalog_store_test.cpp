@@ -75,6 +75,24 @@ TEST(StoreChoiceTest, UploadMovesOnceItsStoreHasFailedForAWhile) {
   EXPECT_THAT(site.list_leftovers("acme"), IsEmpty());
 }
 
+TEST(CatalogStoreTest, RecoveryCreatesNoStoreInAMountPointThatAppearsAtAnyStep) {
+  for (int step = 0;; ++step) {
+    CatalogSite site("d", 1);
+    require_value(make_small_file(0).deliver_file(*site.start_process()));
+    site.catalog.restart_server();
+    int remaining_count = step;
+    const auto store = site.start_process({[&] {
+      if (remaining_count-- != 0) return true;
+      require_value(site.observer->rename_directory("store-0", "unmounted", /*leaves_tombstone=*/false));
+      require_value(site.observer->create_directory("store-0"));
+      return true;
+    }});
+    std::ignore = store->get_guard().check_catalog();
+    if (remaining_count >= 0) break;  // The recovery has fewer steps.
+    ASSERT_THAT(require_value(site.observer->list_directory("store-0")), IsEmpty()) << step;
+  }
+}
+
 TEST(CatalogStoreTest, RecoveryWaitsForAFailedStoreUnlessItIsSkipped) {
   CatalogSite site("dd", 1);
   const SampleFile file = make_small_file(0);

@@ -179,6 +179,8 @@ class CatalogSite:
             directory.mkdir()
         yield
         with self.tenant.lock:
+            with suppress(FileNotFoundError):  # A publication in progress can have created it, but not filled it.
+                (directory / TENANT).rmdir()
             self.directories[index] = unmounted.rename(directory)  # Fails if a node has written into the mount point.
 
     def unmount_store(self) -> None:

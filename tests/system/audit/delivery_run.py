@@ -9,8 +9,8 @@ import re
 import signal
 import socket
 import subprocess
-import time
 import sys
+import time
 from contextlib import ExitStack, suppress
 from functools import partial
 from http.client import HTTPException
