@@ -55,7 +55,7 @@ field, and an archive is the entries of one closed session.
 | --- | --- | --- |
 | Model: directories, objects, shared uploads, cancellations, two copies, a collector, a recovery and a forked catalog | 13 pairs of writers with up to 1 million states each, in 6 s; three triples with 12 to 26 million. It detects 13 planted defects | I had simplified the closer to void a claim that it could not pin, without revoking the blob. A recovery in the other catalog could publish it |
 | The real code, with an error, a power loss, a second node or a restore at every operation | A directory, a mock bucket, and both | A rename could outlive the creation of the tenant's directory. A sealed writer left its object. A product's cancellation read a destroyed result |
-| `simulate-faults --catalog` | Over 30,000 seeds, across several versions | A seal outlived the unsynced entry before it (seed 2009). Sessions that tied in recency probably hid a restored store (5340). A power loss brought back the staged link of a released file, which a faulty program then changed (106176). Seed 23659 also fails without a catalog |
+| `simulate-faults --catalog` | 33,000 seeds across earlier versions, and 10,000 new ones (from 200001) with all these fixes | A seal outlived the unsynced entry before it (seed 2009). Sessions that tied in recency probably hid a restored store (5340). A power loss brought back the staged link of a released file, which a faulty program then changed (106176). Two failures remain, which concern the satellite: a stalled repair (23659, also without a catalog), and a refusal by the spool (209991) |
 | Unit test of a joint restore | | The seal and the closure took the numbers of two lost entries, so the fleet's heads matched. The simulation's checker had the same mistake |
 | A review on real processes | | An open session hid a rollback that kept the incarnation. An adoption on a node without its volume overruled the others; it now challenges them first, through both the catalog and the store |
 | The system tests of the old store | | A copy of a store can have an entry without its file. Each session now records the store's inode or `Last-Modified` |
