@@ -23,7 +23,8 @@ Idle downlinks explain all of it: .949 x .959 is .910, and .949 x .896 is .850.
 
 I expected late rounds on slow coordinators, and expected shorter polls to help. They hurt, because the queue's length was tied to the interval.
 
-`experiments/host-stalls.patch` stalls simulated hosts for the measured fractions of their time, with a log-normal duration whose median is 2 ms. Without any tuning it gave .850 and .915 for 1 and 5 ms.
+`experiments/host-stalls.patch` stalls simulated hosts for the measured fractions of their time, with a log-normal duration whose median is 2 ms. Without any tuning it gave .850 and .915 for 1 and 5 ms on a smaller fleet.
+It does not reproduce the worst share of .690, because it slows no intake and loses no packets.
 
 ## Decision
 
@@ -42,7 +43,9 @@ It ends at 40 ms, below a terminal's limit, and at 4 MiB, so that a link of 10 G
 These are single runs of 70 s at scale 0.05: 120 satellites with the links of `full_size`, 16 stations, 8 tenants, 500 files on board and 4.3 Gbit/s of arrivals. Only seed 71 was used to choose the rule.
 Without stalls, its scores are the same before and after. With them, the small files' median rises by 25 to 40 ms.
 
-A first version refilled the queue after a fifth of the present target, and gave .943 on seed 71, where the third and last rows are from it too. That sends bursts of 8 ms in steady state,
+`full_size` itself, with seed 71, scale 0.01 and the stalls, went from .872 / .823 to **.934 / .907** with 1 ms polls. It had .920 / .881 with 5 ms before.
+
+A first version refilled the queue after a fifth of the present target, and gave .943 on seed 71. That seed's third and last rows are from this version. That sends bursts of 8 ms in steady state,
 and the real network lost more with the longer bursts of 5 ms polls. So the refill stays at a fifth of the minimum.
 
 Real processes agree. Two emulated satellites in front of a 150 Mbit/s downlink were stopped by signals for about 30% of the time, on a shared machine. Two runs each gave .744 and .762 before, and .935 and .934 after.
@@ -71,6 +74,7 @@ The adaptive queue on crosslinks addresses that part. No rule of the rounds can 
 1. Repeat the real runs. The gain above is simulated, and the model has no loss between hosts.
 2. Stalls beyond 40 ms still idle a link, and rounds still plan its whole capacity, so its queue grows. A link could report its capacity net of that time.
 3. The congestion window's pacer tolerates only 1.5 poll intervals. It governs backhauls and every link with overflow, which then send less than their window on a stalling host. Its cost was not measured.
-4. A few links between hosts kept estimates of under a fifth of their rate for most of a run. Find out whether their tunnels were that slow.
+4. A few links into slow hosts kept low estimates. One stayed at 2 Mbit/s for 45 s while it carried no data. The likely cause, not confirmed, is `PolicerLimit`:
+   it grows only to twice the delivered rate, and rounds avoid a link with a low estimate.
 5. Make the stalls a scenario key, so that random fleets draw them.
 6. The summary should name a window in which a file's intake was slower than its tenant's share.
