@@ -81,7 +81,10 @@ void HandoffSender::start_round(std::uint64_t id, Handoff& handoff, std::size_t 
                                 const ProactiveRepair& proactive) {
   const bool is_express = handoff.batch.header.is_express;
   ProactiveRepair affordable = proactive;
-  if (!is_express && offload_ != nullptr && offload_->has_high_load()) affordable.has_spare_capacity = false;
+  if (!is_express && offload_ != nullptr && offload_->has_high_load()) {
+    affordable.has_spare_capacity = false;
+    if (proactive.is_margin_optional) affordable.min_margin.reset();
+  }
   const Round round =
       scheme_.select_round({handoff.symbol_count, missing_rank, handoff.unconfirmed_mask, is_express}, affordable);
   const std::size_t packet_count = std::popcount(round.unmixed_mask) + round.mixture_count + round.proactive_count;

@@ -41,8 +41,11 @@ constexpr Duration kMaxFadeQueueTime = 200ms;
 constexpr Duration kMaxRoundTripTimeout = 3s;
 constexpr Duration kBlackHoleProbeInterval = 500ms;
 
-/// A mask takes about 4 bytes for each 12 symbols, so the masks of a link use at most an eighth of such a direction.
-bool can_carry_masks(Rate feedback_rate, Rate data_rate) { return 500 * feedback_rate >= data_rate; }
+/// A mask takes about 4 bytes for each 12 symbols, and the masks of a link may use an eighth of `feedback_rate`. Beyond
+/// a ratio of 500, they delay the feedback by too much even with large symbols.
+bool can_carry_masks(Rate feedback_rate, Rate data_rate, const SymbolFormat& format) {
+  return std::min(static_cast<double>(format.get_symbol_bytes()) * 12 / 4 / 8, 500.0) * feedback_rate >= data_rate;
+}
 
 /// A handoff that loses a packet needs a second round, unless proactive mixtures cover the loss. Covering half of such
 /// handoffs costs 1% of the link.
@@ -52,11 +55,13 @@ Duration get_hold_time(Duration round_time, double loss_event_rate) {
 }
 
 /// Returns the proactive margin, in standard deviations, at which the mean handoff needs no more than the
-/// `affordable_round_count` rounds that its window lasts (journal/relay-buffer-sizing.md).
-std::optional<double> get_min_proactive_margin(double affordable_round_count) {
+/// `affordable_round_count` rounds that its window lasts (journal/relay-buffer-sizing.md). A second round occupies
+/// `held_fraction` of the handoff's symbols.
+std::optional<double> get_min_proactive_margin(double affordable_round_count, double held_fraction) {
   // A twentieth of the window is slack, and a tenth of the second rounds need a third.
-  const double second_round_probability = (0.95 * affordable_round_count - 1) / 1.1;
-  if (second_round_probability >= 1) return std::nullopt;
+  const double spare_round_count = (0.95 * affordable_round_count - 1) / 1.1;
+  if (spare_round_count >= held_fraction || held_fraction == 0) return std::nullopt;
+  const double second_round_probability = spare_round_count / held_fraction;
   return 3 * (0.5 - std::max(second_round_probability, 0.0));  // Approximates the normal distribution's quantile.
 }
 
@@ -424,7 +429,8 @@ std::uint32_t LinkSession::send_control_packet(bool is_probe, std::uint32_t skip
     Feedback& feedback = packet.feedback.emplace();
     feedback.skipped_handoffs = skipped_handoffs;
     arrivals_.fill_feedback(feedback, now);
-    const bool reports_new_masks = has_early_release() && can_carry_masks(capacity_.get_link_rate(), receive_rate_);
+    const bool reports_new_masks =
+        has_early_release() && can_carry_masks(capacity_.get_link_rate(), receive_rate_, settings_.symbol_format);
     skipped_handoffs = handoff_receiver_->fill_feedback(feedback, reports_new_masks,
                                                         {report_buffer.data(), free_bytes - kMaxFeedbackFieldBytes});
     messages_.fill_feedback(feedback);
@@ -534,12 +540,14 @@ ProactiveRepair LinkSession::get_proactive_repair() const {
   const std::size_t window = std::min(send_limit_, status_.outstanding_symbols + status_.credit_symbols);
   const Duration window_time = window * settings_.symbol_format.get_symbol_bytes() / status_.capacity;
   // After an early release, a second round occupies only the memory of the lost symbols.
-  const bool releases_early = has_early_release() && can_carry_masks(receive_rate_, capacity_.get_link_rate());
+  const bool releases_early =
+      has_early_release() && can_carry_masks(receive_rate_, capacity_.get_link_rate(), settings_.symbol_format);
   // A backhaul loses packets only when it is overloaded, and then extra packets do harm.
   return {is_backhaul_ ? 0 : capacity_.get_loss_event_rate(),
           !is_congested_ && pacer_.get_utilization() < kSpareUtilization,
-          releases_early ? std::nullopt
-                         : get_min_proactive_margin(to_seconds(window_time) / to_seconds(round_time_ + 1ns))};
+          get_min_proactive_margin(to_seconds(window_time) / to_seconds(round_time_ + 1ns),
+                                   releases_early ? capacity_.get_loss_event_rate() : 1),
+          releases_early};
 }
 
 std::size_t LinkSession::get_sendable_packets(TimePoint now) const {

@@ -25,6 +25,8 @@ struct ProactiveRepair {
   /// Set if the link cannot afford a second round for every handoff. Each round then covers the expected losses plus
   /// at least this many standard deviations, which may be negative.
   std::optional<double> min_margin;
+  /// With early release, `min_margin` gains only a few percent of the window, so a busy processor ignores it.
+  bool is_margin_optional = false;
   /// A second round would end after the batch's deadline and so delay its file. Earlier ones overlap with later data.
   bool is_file_tail = false;
 

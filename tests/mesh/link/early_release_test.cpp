@@ -77,5 +77,56 @@ TEST(EarlyReleaseTest, BusyLinkHoldsLittleMoreThanOneRoundOfData) {
   EXPECT_LT(measure_held_symbols(kSupportedFeatures), 0.6 * measure_held_symbols(0));
 }
 
+/// Returns the efficiency with early release divided by that without it, at 25% loss. The link carries about 8,000
+/// packets a second, and a round takes about 60 ms.
+double measure_efficiency_ratio(std::size_t mtu, double rate_ratio, std::size_t window_symbols) {
+  const auto measure_efficiency = [&](FeatureSet features) {
+    const Rate rate = Rate::from_bytes_per_second(8000.0 * static_cast<double>(mtu));
+    LinkPair pair({.settings = {.symbol_format = {mtu, false}, .poll_interval = 2ms, .features = features},
+                   .conditions = {rate, 25ms, 0.25},
+                   .reverse_rate = rate / rate_ratio});
+    pair.receiver.link->set_receive_limit(window_symbols);
+    pair.measure_efficiency(4s);
+    return pair.measure_efficiency(8s);
+  };
+  return measure_efficiency(kSupportedFeatures) / measure_efficiency(0);
+}
+
+TEST(EarlyReleaseTest, WindowOfLessThanOneRoundLosesNoRate) {
+  EXPECT_GT(measure_efficiency_ratio(/*mtu=*/1500, /*rate_ratio=*/1, /*window_symbols=*/336), 0.97);
+}
+
+TEST(EarlyReleaseTest, ThinUplinkLosesNoRateWithSmallSymbols) {
+  EXPECT_GT(measure_efficiency_ratio(/*mtu=*/576, /*rate_ratio=*/450, /*window_symbols=*/960), 0.97);
+}
+
+TEST(EarlyReleaseTest, LateAndDuplicatedPacketsDeliverEachRowOnce) {
+  for (std::uint64_t seed = 0; seed < 30; ++seed) {
+    SCOPED_TRACE(seed);
+    LinkPair pair({.settings = {.symbol_format = {kMinMtu}, .poll_interval = 2ms},
+                   .conditions = {.rate = 10_mbps,
+                                  .delay = 10ms,
+                                  .loss = 0.15,
+                                  .corruption = 0.02,
+                                  .duplication = 0.1,
+                                  .reordering = 0.2,
+                                  .max_extra_delay = seed * 5ms},
+                   .seed = seed});
+    ASSERT_TRUE(pair.run_until_usable(30s));
+    LinkEndpoint& sender = pair.sender;
+    for (std::uint64_t step = 0; step < 40; ++step) {
+      sender.batch_row_mask = derive_seed(seed, step) | 1;
+      sender.is_express = step % 3 == 0;
+      sender.is_ciphertext = step % 2 == 0;
+      sender.backlog_symbols += 60;
+      pair.run_for(20ms);
+    }
+    ASSERT_TRUE(
+        pair.run_until([&] { return sender.backlog_symbols + sender.get_status().unconfirmed_symbols == 0; }, 30s));
+    EXPECT_EQ(pair.receiver.received_symbols, 40 * 60);
+    EXPECT_EQ(pair.receiver.invalid_symbols + sender.returned_symbols + sender.down_count, 0);
+  }
+}
+
 }  // namespace
 }  // namespace crossflow
