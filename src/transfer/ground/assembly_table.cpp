@@ -96,6 +96,11 @@ std::uint64_t AssemblyTable::get_waiting_memory_bytes() const {
   return subtract_saturating(counters_.store_backlog_bytes - counters_.store_queue_bytes, running_bytes_);
 }
 
+std::optional<Error> AssemblyTable::find_scratch_error() const {
+  const bool needs_spill = needs_decoded_spill() || counters_.assembly_bytes > settings_.max_assembly_bytes;
+  return needs_spill ? scratch_error_ : std::nullopt;
+}
+
 std::set<DeliveryKey> AssemblyTable::poll(TimePoint now) {
   std::set<DeliveryKey> idle_files;
   if (now >= expiry_check_time_) idle_files = expire_entries(now);
@@ -185,8 +190,10 @@ Result<> AssemblyTable::run_scratch_job(ScratchJob& job) const {
   if (job.resets_directory) {
     RETURN_IF_ERROR(remove_tree(scratch_, settings_.scratch_directory));
     RETURN_IF_ERROR(create_directories(scratch_, get_parent_path(settings_.scratch_directory)));
-    RETURN_IF_ERROR(scratch_.create_private_directory(settings_.scratch_directory));
   }
+  // An operator may have removed it to free space.
+  RETURN_IF_ERROR(
+      ignore_error(ErrorCode::AlreadyExists, scratch_.create_private_directory(settings_.scratch_directory)));
   // A file whose removal fails remains until the next start.
   Result<> removal_result;
   for (const std::string& path : job.removed_paths) {
@@ -206,7 +213,7 @@ Result<> AssemblyTable::run_scratch_job(ScratchJob& job) const {
 void AssemblyTable::finish_scratch_job(ScratchJob job, const Result<>& result, TimePoint now) {
   earliest_scratch_job_time_ = result && !job.spills.empty() ? now : now + kScratchRetryDelay;
   earliest_decoded_spill_time_ = result && !job.is_queue_full ? now : now + kScratchRetryDelay;
-  has_scratch_error_ = !result;
+  scratch_error_ = result ? std::nullopt : std::optional(result.error());
   if (!result) {
     ++counters_.scratch_errors;
     return;

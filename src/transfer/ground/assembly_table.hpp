@@ -49,8 +49,10 @@ class AssemblyTable {
 
   /// Returns how many bytes of decoded segments fit the scratch disk, including those that are there.
   [[nodiscard]] std::uint64_t get_queue_capacity() const {
-    return has_scratch_error_ ? std::min(queue_capacity_, counters_.store_queue_bytes) : queue_capacity_;
+    return scratch_error_ ? std::min(queue_capacity_, counters_.store_queue_bytes) : queue_capacity_;
   }
+  /// Returns the error of the last scratch job, as long as segments need the scratch disk.
+  [[nodiscard]] std::optional<Error> find_scratch_error() const;
   /// Returns the memory of the decoded segments that are in no store job.
   [[nodiscard]] std::uint64_t get_waiting_memory_bytes() const;
   /// `byte_count` is that of the segments in store jobs.
@@ -99,7 +101,7 @@ class AssemblyTable {
   std::uint64_t next_serial_number_ = 0;
   TimePoint expiry_check_time_;
   bool is_directory_ready_ = false;
-  bool has_scratch_error_ = false;  ///< In the last job.
+  std::optional<Error> scratch_error_;  ///< Of the last job.
   std::uint64_t queue_capacity_ = 0;
   TimePoint earliest_decoded_spill_time_;
   std::uint64_t running_bytes_ = 0;

@@ -363,6 +363,8 @@ bool Receiver::is_backlogged() const {
 
 void Receiver::add_faults(std::vector<ComponentFault>& faults) const {
   implementation_->scheduler_.get_slow_stores().add_faults(implementation_->settings_.store_names, faults);
+  if (const std::optional<Error> error = implementation_->assemblies_.find_scratch_error())
+    faults.push_back({"scratch", fmt::format("{}. Waiting segments stay in memory or are sent again", error->message)});
 }
 
 StoreMonitor& Receiver::get_store_monitor() { return implementation_->scheduler_.get_monitor(); }

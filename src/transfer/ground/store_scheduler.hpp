@@ -73,6 +73,9 @@ class StoreScheduler {
     WriteClass write_class = 0;
     std::uint64_t id = 0;
 
+    [[nodiscard]] bool may_commit() const {
+      return streams.front().assembly->get_header()->segmentation.get_segment_count() > 1;
+    }
     [[nodiscard]] const FileKey& get_first_file() const { return streams.front().assembly->get_header()->key.file; }
   };
   struct RunningJob {

@@ -33,6 +33,35 @@ TEST(GroundSelectorTest, SelectsStalledNodeOnlyIfAllAreStalled) {
   EXPECT_EQ(selector.select_port({641, true}), 0U);
 }
 
+class BypassTimerTest : public testing::Test {
+ protected:
+  /// Starts a bypass, asks for it again each second as a station does, and returns its duration.
+  Duration measure_bypass() {
+    const TimePoint start_time = now_;
+    do {
+      timer_.start_bypass(now_);
+      now_ += 1s;
+    } while (timer_.get_path_state(/*is_blocked=*/false, now_) == PathState::Slow && now_ < start_time + 1000s);
+    return now_ - start_time;
+  }
+
+  BypassTimer timer_;
+  TimePoint now_{1000s};
+};
+
+TEST_F(BypassTimerTest, DurationGrowsWhileTheBypassRecurs) {
+  EXPECT_EQ(timer_.get_path_state(/*is_blocked=*/false, now_), PathState::Working);
+  for (const Duration expected : {10s, 40s, 160s, 300s, 300s}) EXPECT_EQ(measure_bypass(), expected);
+}
+
+TEST_F(BypassTimerTest, DurationIsResetAfterFiveMinutesWithoutABypass) {
+  measure_bypass();
+  now_ += 299s;
+  EXPECT_EQ(measure_bypass(), 40s);
+  now_ += 301s;
+  EXPECT_EQ(measure_bypass(), 10s);
+}
+
 TEST(RoutedMessageTest, ReplyRetracesThePortsOfItsRequest) {
   RoutedMessage message{.route = {.source = 7}, .queries = {{{9, true}, {1, 2}}}};
   for (const PortIndex port : {3, 0, 300})

@@ -249,6 +249,33 @@ TEST(SharedBottleneckTest, BackhaulsThatSendInTurnsFillACommonPolicerWithoutFloo
             1.5 * 2_mbps * 300s);
 }
 
+// A station bypasses a ground node whose link has a queue of its own.
+TEST(SharedBottleneckTest, CommonPolicerSeparatesNoBackhaulsThatSendInTurns) {
+  for (const auto& [rate, bucket_bytes] : {std::pair(2_mbps, 250'000), std::pair(0.5_mbps, 25'000)}) {
+    AlternatingBackhauls backhauls;
+    backhauls.policer = make_policer(rate, bucket_bytes);
+    backhauls.other.forward.next_hop = std::ref(backhauls.policer);
+    int own_queue_count = 0;
+    for (int step = 0; step < 3000; ++step) {
+      backhauls.send_files(backhauls.other, backhauls.policed, 100ms);
+      for (const LinkPair* pair : {&backhauls.other, &backhauls.policed})
+        own_queue_count += pair->sender.get_status().has_own_queue ? 1 : 0;
+    }
+    EXPECT_EQ(own_queue_count, 0) << rate / 1_mbps;
+  }
+}
+
+TEST(SharedBottleneckTest, CommonPolicerBelowTheSmallestWindowSeparatesNoBackhauls) {
+  AlternatingBackhauls backhauls;
+  backhauls.policer = make_policer(0.5_mbps, 25'000);
+  backhauls.other.forward.next_hop = std::ref(backhauls.policer);
+  backhauls.send_files(backhauls.other, backhauls.policed, 15s);
+  const double rate_ratio = get_capacity_mbps(backhauls.other) / get_capacity_mbps(backhauls.policed);
+  RecordProperty("rate_ratio", std::to_string(rate_ratio));
+  // Expected to fail: the idle link keeps its rate.
+  EXPECT_NONFATAL_FAILURE(EXPECT_GE(rate_ratio, 0.25), "rate_ratio");
+}
+
 TEST(SharedBottleneckTest, DeepQueueOnOnePathHoldsLittleDataAndSlowsNoOtherBackhaul) {
   SharedBottleneck network({3300_mbps, 4'000'000});
   // Like a shaper that passes bursts whole, it spreads no pair.

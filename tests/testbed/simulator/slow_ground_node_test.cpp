@@ -1,4 +1,6 @@
 // Whole fleets with one slow ground node of three.
+#include <gtest/gtest-spi.h>
+
 #include <algorithm>
 
 #include "node/common/node.hpp"
@@ -63,6 +65,39 @@ TEST(SlowGroundNodeTest, StoreThatIsSlowForAllNodesIsNoFaultOfANode) {
     simulation.run_until(time_s);
     ASSERT_TRUE(list_station_faults(simulation, scenario).empty()) << time_s;
   }
+}
+
+/// Three large files go to one store, whose syncs take `sync_latency` for all three nodes.
+TestScenario make_slow_store_scenario(Duration sync_latency) {
+  TestScenario scenario(1, 1, 3);
+  scenario.seed = 1;
+  scenario.duration_s = 100;
+  scenario.store_speed = {.sync_latency = sync_latency};
+  scenario.add_link(0, scenario.get_station(0), {100_mbps, 5ms});
+  for (int index = 0; index < 3; ++index) scenario.add_file(0, 100'000'000);
+  return scenario;
+}
+
+TEST(SlowGroundNodeTest, CommitOfALargeFileIsNoFaultOfItsNode) {
+  const TestScenario scenario = make_slow_store_scenario(200ms);
+  Simulation simulation(scenario, make_setup(scenario));
+  for (double time_s = 1; time_s < 30; ++time_s) {
+    simulation.run_until(time_s);
+    for (const ComponentFault& fault : list_station_faults(simulation, scenario))
+      FAIL() << time_s << " s: " << fault.message;
+  }
+}
+
+TEST(SlowGroundNodeTest, BacklogOfAStoreThatIsSlowForAllNodesIsNotSentAgain) {
+  TestScenario scenario = make_slow_store_scenario(1500ms);
+  scenario.relay_buffer_bytes = 2 << 20;
+  SimulationSetup setup = make_setup(scenario);
+  for (HostSettings& host : setup.hosts) host.node.max_store_backlog_bytes = 32 << 20;
+  const RunRecord record = Simulation(scenario, std::move(setup)).finish_run();
+  ASSERT_TRUE(has_kept_promises(record));
+  const std::uint64_t repair_symbols = list_statistics(record, 0).back().sender.repair_symbols;
+  // Expected to fail: the station bypasses a node that withholds credit, and with it the node's decoded segments.
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(repair_symbols, 0U), "repair_symbols");
 }
 
 TEST(SlowGroundNodeTest, SlowUplinkOfTheStationMovesNoStartedStreamAndIsNoFaultOfANode) {

@@ -131,13 +131,34 @@ TEST_F(SlowStoreTest, DamagedScratchFileIsSentAgain) {
   EXPECT_EQ(get_counters().corrupt_segments, 1);
 }
 
+TEST_F(SlowStoreTest, RemovedScratchDirectoryIsCreatedAgain) {
+  network_.run_for(1s);
+  ASSERT_TRUE(remove_tree(*ground_.scratch_disk.mount_observer(), "scratch"));
+  const TestFile file = submit_file(kSlowStore, 25'000'000);
+  EXPECT_GT(run_without_backpressure(25s), 5 * kMemoryBytes);
+  expect_single_transmission(file);
+}
+
+TEST_F(SlowStoreTest, FaultNamesTheErrorOfAnUnusableScratchDirectory) {
+  network_.run_for(1s);
+  const auto scratch = ground_.scratch_disk.mount_observer();
+  ASSERT_TRUE(remove_tree(*scratch, "scratch"));
+  ASSERT_TRUE(scratch->open_file("scratch", OpenMode::Create));
+  const TestFile file = submit_file(kSlowStore, 25'000'000);
+  const auto has_fault = [&] { return std::ranges::count(list_faults(), "scratch", &ComponentFault::component) > 0; };
+  EXPECT_TRUE(network_.run_until(has_fault, 9s));
+  set_write_duration("store-b", 0s);
+  EXPECT_TRUE(network_.deliver_file(file, 2min));
+  EXPECT_FALSE(has_fault());
+}
+
 TEST_F(SlowStoreTest, UrgentFileOvertakesTheQueue) {
   submit_file(kSlowStore, 15'000'000);
   network_.run_for(14s);
   ASSERT_GT(get_counters().store_backlog_bytes, 10'000'000);
   TestFile urgent{"large-urgent", 300'000, /*seed=*/1, Priority::Urgent};
   while (ground_.store->get_store_index(urgent.get_key()) != kSlowStore) urgent.file_id += "x";
-  EXPECT_TRUE(network_.deliver_file(network_.submit_file(urgent), 10s));
+  EXPECT_TRUE(network_.deliver_file(network_.submit_file(urgent), 9s));
   EXPECT_GT(get_counters().store_backlog_bytes, 5'000'000);
 }
 

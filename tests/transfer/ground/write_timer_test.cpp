@@ -23,6 +23,17 @@ TEST(WriteTimerTest, ReportsARunningWriteAndThenItsLatencyUntilItIsStale) {
   EXPECT_TRUE(timer.get_latencies(kStartTime + 8s).empty());
 }
 
+TEST(WriteTimerTest, CommitDoesNotCountButASecondRunningWriteDoes) {
+  WriteTimer timer;
+  timer.start_write(7, kStartTime, /*may_commit=*/true);
+  EXPECT_TRUE(timer.get_latencies(kStartTime + 5s).empty());
+  timer.start_write(7, kStartTime + 5s, /*may_commit=*/true);
+  EXPECT_EQ(timer.get_latencies(kStartTime + 8s).at(7), 3s);
+  timer.finish_write(7, kStartTime + 5s, kStartTime + 9s, /*may_commit=*/true, /*has_committed=*/false);
+  timer.finish_write(7, kStartTime, kStartTime + 10s, /*may_commit=*/true, /*has_committed=*/true);
+  EXPECT_EQ(timer.get_latencies(kStartTime + 10s).at(7), 4s);
+}
+
 TEST(WriteTimerTest, OneHungWriteDoesNotCountWhileOthersFinish) {
   WriteTimer timer;
   timer.start_write(7, kStartTime);
