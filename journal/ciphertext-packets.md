@@ -88,6 +88,20 @@ Percent of the samples, on a shared machine.
 With no protocol at all, the first relay would cost 0.77 s/GB on the idle machine, against a target of 0.68. **Twice the rate is therefore out of reach on UDP sockets with a copying send.**
 In the fleet, a handoff has 18 symbols, a send 24 and a wake-up 52. Five sixths of the wake-ups poll the node, and control packets are a third of the sends. I found no cost for each handoff or system call above 2%, and changed none.
 
+## Review
+
+A second engineer read the code, and found no fault in these properties:
+
+- Both packet types draw from one counter, and bit 63 separates their nonces. A received number that expands below zero also has that bit, but selects no key.
+- A handoff is one batch, and neither a receiver nor an open-loop sender merges a marked batch with an unmarked one. No mixture therefore combines both kinds.
+- A peer can mark any symbol, even without feature 8, but has then already sent it unencrypted itself.
+- A ticket ends only after the send call has returned, so no block is freed while the kernel reads it.
+
+A temporary build let the source mark four of five generations, and `strace` showed packets of type `0x27`. Real nodes then delivered every file intact: nine chains with loss, corruption and reordering, and four that
+moved 300 MB with up to three packet threads. They covered three MTUs, each `coding`, nodes of a541ae8, a receive-only station and rollbacks. That build had no sanitizer.
+
+Once a source sets the mark, `memory_faults.cpp` must recognize the new type too. It finds data packets by their associated data, so it would silently flip no bit of ciphertext.
+
 ## What remains
 
 1. Finish [end-to-end encryption](end-to-end-encryption.md). Until then no real packet has type `0x27`.

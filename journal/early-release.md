@@ -54,7 +54,31 @@ its handoffs at the first one that is still in flight. Those two gained 0 to 5% 
 **My guess of a large CPU gain was wrong.** Paired on one core of a shared machine, early release alone changed the cost by -6 to +3%. The old relay mixed proactively, while the symbols were in the cache,
 and the new one repairs later, from memory and in more rounds. The gain is 5% of the packets of a link with a short buffer, and the memory.
 
+## Review
+
+A second engineer compared a simulated link with and without the feature in 288 settings: three MTUs, return directions up to 3,000 times slower, 2 to 25% loss with and without fades,
+and windows of 0.7 to 20 rounds. That found two losses of rate, which now have tests in `EarlyReleaseTest`.
+
+| Setting, at 25% loss | Efficiency without the feature | With it | Cause |
+| --- | --- | --- | --- |
+| MTU 1500, a window of 0.7 rounds | 0.77 | 0.69 | The proactive margin was dropped altogether, but lost symbols still occupy the window for a second round |
+| MTU 576, a return direction 450 times slower, a window of 2 rounds | 0.94 | 0.70 | The same, and the limit of 500 for masks assumed symbols of 1,408 bytes |
+
+The margin now weighs a second round by the loss, and the limit falls with the size of a symbol. Both settings are then within 0.03 of the link without the feature.
+
+- With that margin, `relay_rate 1` sent 1.09 packets for each symbol in one run, so a busy processor ignores it. Three alternating runs on a shared machine then gave 1.05 to 1.06, and 1.05 before.
+- A limit that also rose with the symbol's size cost 0.05 at MTU 9000 and a ratio of 3,000, so 500 remains the maximum.
+- On another seed, one setting without fades still loses 0.03: MTU 1500, a ratio of 450, 25% loss and a window of 1.3 rounds. With fades at 25% loss, eight settings lose more than that, at an efficiency below 0.3
+  with or without the feature. Others gain as much, and I did not repeat them on enough seeds to separate that from noise.
+
+No wrong symbol was found. 400 random links with late, duplicated and corrupt packets delivered each row once, in one session. So did the files of 57 chains of five real nodes, behind proxies with 8% loss, 2% corruption,
+3% duplicates and 3% reordering. Those had all 32 combinations with a541ae8, MTUs of 576 and 9000, each `coding`, a receive-only station, and rollbacks under load.
+Idle for 60 s, a chain of four nodes took 100, 104 and 102 ms of CPU time, and with a541ae8 103, 104 and 101. Each process has about 4 MB more resident memory, which I did not trace.
+
+`-mpopcnt` applied to only some targets, so Clang rejected the shared precompiled header, and the fuzzer did not build. It now applies to all.
+
 ## What remains
 
+- At 25% loss in fades of 5 ms, a real link of 96 Mbit/s with a 50 ms round trip carries about 26 of the possible 69, in a541ae8 too. Its capacity estimate is right. At 10% loss it is full. Trace that.
 - `get_hold_time()` in `link_session.cpp` can fall to one round plus the loss on such links. Change the send and the receive time together, because the credit pool divides by their ratio, and test with small buffers.
 - The relay's other costs are in [Ciphertext packets](ciphertext-packets.md).
