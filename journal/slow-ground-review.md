@@ -14,12 +14,16 @@ None lost, damaged or repeated a file.
 | A station with `seeds = []` passed the check | No check | The same |
 | After the removal of `scratch/`, the queue stayed off until a restart | The directory was created only once | `RemovedScratchDirectoryIsCreatedAgain` |
 | An unusable scratch disk raised no fault, and no log named the error | Only a counter | `FaultNamesTheErrorOfAnUnusableScratchDirectory` |
-| Healthy nodes were reported as slow, and avoided for up to 30 s: in two of four runs with syncs of 0.5 s | The job of a file's last write also commits it. That took 8.4 s beside the other nodes' writes of 0.6 s (simulated) | `CommitOfALargeFileIsNoFaultOfItsNode` |
+| A healthy node was reported as slow, and avoided for up to 30 s (simulated, with syncs of 0.2 s) | The job of a file's last write also commits it. That took 8.4 s beside the other nodes' writes of 0.6 s. Two more causes remain | `CommitOfALargeFileIsNoFaultOfItsNode` |
 
 ## Faults that remain
 
+**A file's first and last writes still look like a slow node.** With syncs of 0.5 s on three equal nodes, two of four real runs raised the fault before the commit was excluded, and three of three after it.
+So my guess that the commit was the whole cause was wrong. A trace shows writes of 1.5 s, but 7 s for a file's first ones, and up to 18 s for its last two together. The likely causes are the creation of the staging,
+and that both last writes try the commit. A job's duration is the wrong measure: the store should time the write of the segment alone.
+
 **A store that is slow for all nodes can cause a bypass.** A node with two large files withholds credit before the others do. After 4 s the station treats it as failed, so
-the queries about its decoded segments reach another node, and the source sends them again. One of four real runs resent 260 of 790 MB, and took 50 s against 41 s for 0.3.0.
+the queries about its decoded segments reach another node, and the source sends them again. Two of seven real runs resent about a third of 790 MB, and took 50 s and 59 s, against 41 to 47 s for 0.3.0.
 I tried to suppress the bypass while the other nodes' writes were as slow. In four simulated fleets with syncs of 1.5 s, that cut the repairs by 46 to 86%, but two of them finished later
 (113 s for 99 s, and 178 s for 154 s). It was not kept. The cause is that a bypass moves the queries, and not only the data.
 
@@ -35,6 +39,10 @@ with 2 Mbit/s both had none. The simulator's smallest queue, 16 KiB, does not re
 | A full or read-only state volume | All files arrived. The files on a read-only volume stay until the next start |
 | One of two nodes killed, or paused for 20 s, with a queue | The other node finished the files |
 | A store that is slow, then missing for 20 s, then back | No segment was sent twice |
+| Damaged segments, the kill and the missing store, with a catalog on SQLite | The same results |
+| The queue and two stores on one volume of 700 MB, with 630 MB of files | All files arrived. 19 of 75 segments were deferred and sent again |
+| Ground nodes that advertise an unresolvable, an IPv6 or a 3,000-byte name, or another node's address | No file took over 0.07 s. But they got no station, and no node raised a fault |
+| A source that is killed three times while one of three nodes is slow | All files arrived once the node was fast again |
 | Three nodes that are slow in turn | 121 files without a repair |
 | All stores slow, a queue of 64 MiB, 2.4 GB offered, with a new or a 0.3.0 source | Memory peaked at 0.98 GB, against 0.72 GB for 0.3.0. 40 of 300 segments were dropped before the holds took effect, also for a new source |
 | Three tenants with weights 1, 2 and 1 on slow stores | 3, 6 and 2 files in 50 s, which is too few for a ratio |
@@ -58,8 +66,8 @@ with 2 Mbit/s both had none. The simulator's smallest queue, 16 KiB, does not re
 
 ## What remains
 
-1. Let a bypass move only data, and keep a node's decoded segments reachable for queries unless it is silent.
+1. Time only the write of a segment. Let a bypass move only data, and keep a node's decoded segments reachable for queries unless it is silent.
 2. A large file whose segments wait on one slow node stays there. In one trial, 200 MB were unfinished after 70 s beside two idle nodes.
 3. Raise a fault if a ground node's advertised address does not resolve for another node, or has another address family. Only seeds do now.
 4. Senders without a certificate can occupy all 128 pending ports. Limit them for each source host.
-5. Not tried: `emulate` with the fault `slow`, a queue on a store's own volume that fills, S3 stores or the catalog under these faults, and a mock ground node that sends malformed records.
+5. Not tried: `emulate` with the fault `slow`, S3 stores under these faults, and a mock ground node that sends malformed records.
