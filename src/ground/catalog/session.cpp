@@ -263,9 +263,14 @@ Result<> WriterSession::write_entry(std::span<Proposal* const> proposals, std::v
   ProposalOutcomes outcomes;
   for (const auto& [number, pending] : pending_outcomes) outcomes.emplace(number, pending.outcome);
   const std::uint64_t entry_number = entry_count_ + 1;
-  // A new entry must not hide that a restore has removed the previous one.
-  if (!store_.is_remote()) RETURN_IF_ERROR(check_entry(store_, name_, entry_number - 1));
-  const Result<> result = create_entry(store_, name_, entry_number, EntryKind::Batch, proposals, outcomes);
+  // A new entry must not hide that a restore has removed the previous one. In a bucket, both share a round trip.
+  const auto check_previous_entry = [&] { return check_entry(store_, name_, entry_number - 1); };
+  const auto create_next_entry = [&] {
+    return create_entry(store_, name_, entry_number, EntryKind::Batch, proposals, outcomes);
+  };
+  const auto run_step = [&](std::size_t index) { return index == 0 ? check_previous_entry() : create_next_entry(); };
+  const Result<> result = store_.is_remote() ? run_in_parallel(2, run_step, 2).get_first_failure()
+                                             : check_previous_entry().and_then(create_next_entry);
   if (!result && result.error().code == ErrorCode::AlreadyExists)
     return make_error(ErrorCode::AlreadyExists, "session {} is sealed", get_chain_name(name_));
   RETURN_IF_ERROR(result);

@@ -93,6 +93,15 @@ TEST(CatalogStoreTest, RecoveryCreatesNoStoreInAMountPointThatAppearsAtAnyStep) 
   }
 }
 
+TEST(CatalogStoreTest, OpenSessionReleasesNothingIntoAnEmptiedBucket) {
+  MockS3Server server;
+  CatalogSite site("s", 1, &server);
+  const auto store = site.start_process();
+  require_value(make_small_file(0).deliver_file(*store));
+  server.clear_bucket();
+  EXPECT_THAT(describe_result(make_small_file(1).deliver_file(*store)), HasSubstr("holds no delivery store"));
+}
+
 TEST(CatalogStoreTest, RecoveryWaitsForAFailedStoreUnlessItIsSkipped) {
   CatalogSite site("dd", 1);
   const SampleFile file = make_small_file(0);
