@@ -114,4 +114,4 @@ In order:
    Then give commands a table of their own, which ends their limits of size.
 4. With two copies or a retired store, `CatalogReader::parse_release()` and the `store_id` of a queued delivery must follow the content.
 5. Small things. A second process that is killed after the first has finished leaves its hidden staged copy, which the old expiry removed. A kill between the start of a multipart upload and its record
-   leaves an empty upload. `--follow` exits if the catalog is down or not yet created at its start, which makes two tests flaky that start it together with the node. A year of entitlements is parsed slot by slot. The backlog has no route.
+   leaves an empty upload. A year of entitlements is parsed slot by slot. The backlog has no route.

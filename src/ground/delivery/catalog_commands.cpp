@@ -16,6 +16,7 @@ namespace crossflow {
 namespace {
 
 constexpr Duration kIdleInterval = 100ms;
+constexpr Duration kStartRetryInterval = 1s;
 
 /// At 30 ms a request, 1,000 files a second keep 200 threads waiting. A directory needs them only to share syncs.
 std::size_t select_thread_count(const ReleaseOptions& options, const CatalogReader& reader) {
@@ -76,19 +77,6 @@ Result<> process_named_files(DeliveryScheduler& scheduler, const ReleaseOptions&
       .get_first_failure();
 }
 
-/// With `should_wait`, outlasts an outage or a recovery, and waits for a ground node to create the catalog.
-Result<std::unique_ptr<OpenCatalog>> open_recovered_catalog(const CatalogAddress& address, bool should_wait) {
-  for (std::string last_warning;; std::this_thread::sleep_for(kIdleInterval)) {
-    auto catalog = OpenCatalog::open(address, DatabaseAccess::Write);
-    const Result<> result = catalog.and_then([](auto& opened) { return opened->start_query().map([](auto&&) {}); });
-    if (result) return catalog;
-    const ErrorCode code = result.error().code;
-    if (!should_wait || (code != ErrorCode::Unavailable && code != ErrorCode::NotFound))
-      return tl::make_unexpected(result.error());
-    warn_about_retry(result, last_warning);
-  }
-}
-
 Result<> run_scheduler(DeliveryScheduler& scheduler, bool should_follow) {
   for (std::string last_warning;; scheduler.wait_for_work(kIdleInterval)) {
     const Result<bool> has_work = scheduler.run_step(TimePoint::clock::now(), WallTime::clock::now());
@@ -97,14 +85,17 @@ Result<> run_scheduler(DeliveryScheduler& scheduler, bool should_follow) {
   }
 }
 
-}  // namespace
-
-Result<> run_deliver_command(const CatalogAddress& address, const ReleaseOptions& options) {
+/// With --follow, it returns only an error of its start.
+Result<> run_deliveries(const CatalogAddress& address, const ReleaseOptions& options) {
   RETURN_IF_ERROR(validate_delivery_options(options));
   DeliveryReporter reporter(options);
   ASSIGN_OR_RETURN(SchedulerSettings settings, make_settings(options, reporter));
   ASSIGN_OR_RETURN(const auto start_time, parse_time_option("--since", options.start_time));
-  ASSIGN_OR_RETURN(const auto catalog, open_recovered_catalog(address, options.should_follow));
+  ASSIGN_OR_RETURN(const auto catalog, OpenCatalog::open(address, DatabaseAccess::Write).map_error([&](Error error) {
+    // A ground node may be about to create it.
+    if (options.should_follow && error.code == ErrorCode::NotFound) error.code = ErrorCode::Unavailable;
+    return error;
+  }));
   ASSIGN_OR_RETURN(const CatalogReader reader, catalog->start_query());
   settings.thread_count = select_thread_count(options, reader);
   DeliveryTable table(*catalog, *options.tenant);
@@ -139,6 +130,16 @@ Result<> run_deliver_command(const CatalogAddress& address, const ReleaseOptions
   const Result<> named_result = process_named_files(scheduler, options, reporter);
   if (!options.should_abandon) RETURN_IF_ERROR(run_scheduler(scheduler, options.should_follow));
   return named_result.and_then([&] { return reporter.get_outcome(); });
+}
+
+}  // namespace
+
+Result<> run_deliver_command(const CatalogAddress& address, const ReleaseOptions& options) {
+  for (std::string last_warning;; std::this_thread::sleep_for(kStartRetryInterval)) {
+    Result<> result = run_deliveries(address, options);
+    if (result || !options.should_follow || result.error().code != ErrorCode::Unavailable) return result;
+    warn_about_retry(result, last_warning);
+  }
 }
 
 Result<> run_backlog_command(const CatalogAddress& address, const ReleaseOptions& options) {
