@@ -52,7 +52,7 @@ def format_toml_value(value: Any) -> str:
 
 def find_free_port(kind: socket.SocketKind = socket.SOCK_DGRAM) -> int:
     with socket.socket(socket.AF_INET, kind) as probe:
-        probe.bind(("127.0.0.1", 0))
+        probe.bind(("", 0))  # Concurrent tests share their loopback addresses, so the port must be free on all.
         return int(probe.getsockname()[1])
 
 

@@ -41,6 +41,7 @@ class Site:
         self.file_count = 0
         self.release_counts = Counter()
         self.wrong_files = []
+        self.tenant_lock = threading.Lock()  # The tenant cannot read a store while the test moves it.
 
     def submit_file(self, number):
         target = f"/v1/transfers?tenant={TENANT}&file_id=file-{number}&name=image"
@@ -66,7 +67,8 @@ class Site:
             while not stop.wait(0.01):
                 self.submit_file(self.file_count)
                 self.file_count += 1
-                self.take_releases()
+                with self.tenant_lock:
+                    self.take_releases()
 
         self.fleet.start_nodes()
         thread = threading.Thread(target=submit_files)
@@ -187,7 +189,8 @@ def test_copy_of_a_store_gives_no_receipt_for_an_absent_file(fleet, sqlite_site)
 def test_new_files_avoid_an_unmounted_store(fleet, sqlite_site):
     site = sqlite_site
     with site.run_load():
-        site.stores[0].rename(fleet.directory / "unmounted")
+        with site.tenant_lock:
+            site.stores[0].rename(fleet.directory / "unmounted")
         site.stores[0].mkdir()
         site.wait_for_fault(site.grounds[0], "holds no delivery store")
         site.wait_for_receipts(100)

@@ -9,7 +9,7 @@ namespace crossflow {
 
 /// The path of a file that holds one LimitTable, followed by one SharedLimit for each node.
 inline constexpr char kLimitTableVariable[] = "CROSSFLOW_LIMIT_TABLE";
-inline constexpr char kLimitNodeIndexVariable[] = "CROSSFLOW_LIMIT_NODE_INDEX";
+inline constexpr char kLimitNodeIndexVariable[] = "CROSSFLOW_LIMITED_NODE";
 
 struct SharedRate {
   std::atomic<double> bytes_per_second;     ///< Infinite if there is no limit.
