@@ -84,7 +84,8 @@ void query_catalog(benchmark::State& state, const std::string& driver) {
     });
     if (driver == "sqlite")
       state.counters["bytes_per_release"] =
-          static_cast<double>(std::filesystem::file_size(catalog.get_path("catalog")) / release_count);
+          static_cast<double>(std::filesystem::file_size(catalog.get_path("catalog"))) /
+          static_cast<double>(release_count);
   }
 }
 BENCHMARK_CAPTURE(query_catalog, sqlite, "sqlite")->Iterations(1);
