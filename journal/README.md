@@ -100,6 +100,7 @@ its paths; [the manual](../README.md#manual) describes today's. [`bugs`](bugs/) 
 
 ## Speed
 
+- [Where the time goes at full size](full-size-runs.md)
 - [Baseline](baseline.md)
 - [What limits one node](node-speed.md)
 - [The cost of a byte](byte-cost.md)
