@@ -133,5 +133,6 @@ A killed 0.3.0 had renamed, marked, closed, ignored and settling files. After th
 5. A producer that writes in place under a name that it has renamed before gets a partial file sent with `rename`, as in 0.3.0. Only `observed` had noticed that.
 6. `crossflow status` counts a blocked file as "rejected" in its summary line, as it did before.
 7. The record of an accepted ID is written after the acceptance. If the node crashes between the two, a repeated copy without timestamps is a new file.
-8. From the code, not reproduced: if the node crashes between a marker's removal and that of its records, an equal marker does not wait for its files. If they
+   Reproduced, and a known issue. A worker thread derives the ID, so it would have to write and sync the record before its submission.
+8. Reproduced, and a known issue: if the node crashes between a marker's removal and that of its records, an equal marker does not wait for its files. If they
    arrive after it, they stay on the disk as unlisted, until the marker is copied again. The marker's own file ID in each record would end that.

@@ -6,11 +6,13 @@ import random
 import signal
 import subprocess
 import time
+from contextlib import contextmanager
 
 import pytest
 
 from fleet_operator import configure_commanded_fleet, start_commanded_fleet
-from local_fleet import REPOSITORY, TENANT, run_crossflow, wait_until
+from local_fleet import REPOSITORY, TENANT, TIMEOUT_S, run_crossflow, wait_until
+from test_interrupted_commands import inject_fault
 from test_watch_marker_order import assert_marker_waits, find_transfers, wait_for_receipts
 from watching import (add_watching_source, list_sizes, list_transfers, start_watch, wait_for_entries, wait_for_names,
                       wait_for_watch, write_and_rename, write_checksums)
@@ -90,6 +92,56 @@ def test_retry_of_an_interrupted_copy_without_times_sends_each_file_once(fleet, 
     subprocess.run([*command, original, directory], check=True)
     assert list_names(source, directory) == ["pass/SHA256SUMS", "pass/first", "pass/second"]
     assert os.listdir(directory) == ([] if removes_files else ["pass"])
+
+
+@contextmanager
+def kill_at_record_write(fleet, source, write_number):
+    """Kills `source` before its `write_number`th write of a record of a listed file, and restarts it."""
+    [records_path] = fleet.directory.rglob("*.listed")
+    with inject_fault(source, records_path, "pwrite64,pwritev", f"signal=KILL:when={write_number}"):
+        yield
+        source.process.wait(TIMEOUT_S)
+    source.start()
+
+
+def start_watch_with_marker(fleet, *names):
+    source, directory = start_watch(fleet, "checksum", move=True)
+    (directory / "SHA256SUMS").write_text("".join(f"{HASH}  {name}\n" for name in names))
+    wait_for_entries(source, "waiting", ["SHA256SUMS"])
+    return source, directory
+
+
+@pytest.mark.parametrize("write_number", [1, 2, 3])
+def test_marker_follows_its_file_after_a_crash_at_any_record(fleet, write_number):
+    source, directory = start_watch_with_marker(fleet, "first")
+    with kill_at_record_write(fleet, source, write_number):
+        (directory / "first").write_text("pixels")
+    assert list_names(source, directory) == ["SHA256SUMS", "first"]
+    assert os.listdir(directory) == []
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the file ID is recorded only after the acceptance")
+def test_repeated_copy_keeps_its_id_after_a_crash_before_its_record(fleet):
+    source, directory = start_watch_with_marker(fleet, "first", "second")
+    with kill_at_record_write(fleet, source, 2):
+        write_and_rename(directory / "first", b"pixels", 1000 * 10**9)
+    for name in "first", "second":
+        (directory / name).write_text("pixels")
+        wait_for_watch(source, directory)
+    assert list_names(source, directory) == ["SHA256SUMS", "first", "second"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a record does not identify its marker")
+def test_equal_marker_waits_after_a_crash_before_the_removal_of_the_records(fleet):
+    source, directory = start_watch_with_marker(fleet, "first", "second")
+    (directory / "first").write_text("pixels")
+    wait_for_watch(source, directory)
+    with kill_at_record_write(fleet, source, 3):
+        (directory / "second").write_text("pixels")
+    if os.listdir(directory):
+        pytest.fail("the crash has preceded the removal of the marker")
+    (directory / "SHA256SUMS").write_text(f"{HASH}  first\n{HASH}  second\n")
+    assert list_names(source, directory) == ["SHA256SUMS", "first", "second"]
 
 
 def test_marker_can_have_carriage_returns_and_its_reason_shows_a_trailing_space(fleet):

@@ -116,9 +116,12 @@ void ChecksumMarkers::sync_records() {
 
 void ChecksumMarkers::end_submission(const std::string& name, const std::optional<SentVersion>& accepted_version) {
   for (const Listing& listing : list_listings(name)) {
-    if (get_record({name, listing.hash}) == Record::Started) set_record({name, listing.hash}, Record::None);
-    if (accepted_version && listing.hash == accepted_version->content_hash)
+    // An accepted file may be gone, so its record must not pass through None, which a crash could leave.
+    if (accepted_version && listing.hash == accepted_version->content_hash) {
       set_record({name, listing.hash}, Record::Accepted, accepted_version->file_id);
+    } else if (get_record({name, listing.hash}) == Record::Started) {
+      set_record({name, listing.hash}, Record::None);
+    }
   }
 }
 
