@@ -45,7 +45,10 @@ class SetupGenerator {
       host.node.min_segment_bytes = segment_bytes;
       host.node.express_file_bytes = 20'000;
       if (random_.draw_event(0.5)) host.node.striped_file_bytes = 50'000;
-      if (random_.draw_event(0.3)) host.node.max_assembly_bytes = host.node.max_store_backlog_bytes = 64 << 10;
+      if (random_.draw_event(0.3)) host.node.max_assembly_bytes = 64 << 10;
+      // The configuration can lower max_assembly_bytes alone, so half of these hosts keep the default backlog limit.
+      if (host.node.max_assembly_bytes == 64 << 10 && backlog_random_.draw_event(0.5))
+        host.node.max_store_backlog_bytes = 64 << 10;
       host.max_job_delay = random_.draw_element<Duration>({0ms, 30ms, 200ms});
     }
   }
@@ -129,6 +132,7 @@ class SetupGenerator {
 
   Scenario& scenario_;
   RandomChoices random_;
+  RandomChoices backlog_random_{derive_seed(scenario_.seed, 11)};  // Changes no other draw of a seed.
 };
 
 std::string format_period(TimePoint start, Duration duration) {
