@@ -57,6 +57,8 @@ constexpr std::size_t kOptionalMemberCount = 0;
 template <>
 constexpr std::size_t kOptionalMemberCount<UserProgress> = 1;
 template <>
+constexpr std::size_t kOptionalMemberCount<ObservedOutcome> = 1;
+template <>
 constexpr std::size_t kOptionalMemberCount<RunObservations> = 5;
 
 template <typename Type>
@@ -76,7 +78,7 @@ CROSSFLOW_DEFINE_JSON_ARRAY(LinkEnd, node, terminal)
 CROSSFLOW_DEFINE_JSON_ARRAY(Violation, promise, message)
 CROSSFLOW_DEFINE_JSON_ARRAY(ObservedSubmission, row, start_s, end_s, outcome, sha256, reason)
 CROSSFLOW_DEFINE_JSON_ARRAY(ObservedRelease, key, time_s, name, size_bytes, sha256, path)
-CROSSFLOW_DEFINE_JSON_ARRAY(ObservedOutcome, row, time_s, is_acknowledged, problem)
+CROSSFLOW_DEFINE_JSON_ARRAY(ObservedOutcome, row, time_s, is_acknowledged, problem, duplicate_row)
 CROSSFLOW_DEFINE_JSON_ARRAY(ObservedDecode, row, second, offset, length)
 CROSSFLOW_DEFINE_JSON_ARRAY(ResourceSample, node, time_s, cpu_seconds, rss_bytes, open_descriptors, relay_buffer_bytes,
                             spool_bytes, wait_cause)

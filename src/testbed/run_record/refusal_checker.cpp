@@ -146,12 +146,16 @@ LoadHistories build_load_histories(const Scenario& scenario, const RunObservatio
     first_start_s = std::min(first_start_s, start_s);
   }
   std::set<std::pair<RowIndex, double>> acknowledgements;
+  std::map<RowIndex, double> duplicate_receipt_times;
   for (const ObservedOutcome& outcome : observations.outcomes) {
-    if (outcome.is_acknowledged) acknowledgements.emplace(outcome.row, outcome.time_s);
+    if (!outcome.is_acknowledged) continue;
+    acknowledgements.emplace(outcome.row, outcome.time_s);
+    if (outcome.duplicate_row) duplicate_receipt_times.emplace(*outcome.duplicate_row, outcome.time_s);
   }
   // A duplicate of an acknowledged file is spooled again, and stays until the next receipt.
   const auto find_removal_time = [&](RowIndex row) -> std::optional<double> {
     if (!deliveries[row].accepted_s) return deliveries[row].acknowledged_s;
+    if (duplicate_receipt_times.contains(row)) return duplicate_receipt_times.at(row);
     const RowIndex original_row = scenario.get_original_row(row);
     // An original row whose attempt ends after its duplicate's receipt can be the repetition.
     const std::optional<double> acknowledged_s = deliveries[row].acknowledged_s;

@@ -57,6 +57,8 @@ struct ObservedOutcome {
   double time_s = 0;
   bool is_acknowledged = true;
   std::string problem;  ///< Why the file is lost, unless it is acknowledged.
+  /// The duplicate row whose client has seen this outcome after its acceptance. Only a simulation records it.
+  std::optional<RowIndex> duplicate_row;
 };
 
 struct ObservedDecode {

@@ -98,7 +98,9 @@ void SourceAuditor::handle_outcome(const ClientOutcome& outcome, TimePoint now) 
   if (status && status->state == TransferState::Acknowledged) {
     acknowledged_rows_.insert(row);
     store_.check_acknowledgement(status->key);
-    recorder_.record_outcome({submitted_row, to_run_seconds(now)});
+    recorder_.record_outcome({.row = row,
+                              .time_s = to_run_seconds(now),
+                              .duplicate_row = submitted_row == row ? std::nullopt : std::optional(submitted_row)});
   } else if (!is_explained(row, status)) {
     recorder_.record_outcome({submitted_row, to_run_seconds(now), /*is_acknowledged=*/false,
                               status

@@ -49,9 +49,10 @@ TEST(SpoolAuditTest, FindsMissingDamagedAndDeletedFiles) {
     }
     require_value(set_spool_state(*spool, scenario.get_file_key(2), SpoolState::Acknowledged));
   }
-  EXPECT_THAT(audit_spool(scenario, directory.get_path(), {0, 1, 2, 3}, /*time_s=*/7),
-              ElementsAre(FieldsAre(1, 7, false, HasSubstr("differs")), FieldsAre(2, 7, true, ""),
-                          FieldsAre(3, 7, false, HasSubstr("no record"))));
+  EXPECT_THAT(
+      audit_spool(scenario, directory.get_path(), {0, 1, 2, 3}, /*time_s=*/7),
+      ElementsAre(FieldsAre(1, 7, false, HasSubstr("differs"), std::nullopt), FieldsAre(2, 7, true, "", std::nullopt),
+                  FieldsAre(3, 7, false, HasSubstr("no record"), std::nullopt)));
 }
 
 TEST(HostRecordTest, ToleratesOnlySmallClockDifferences) {

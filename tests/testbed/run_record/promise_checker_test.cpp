@@ -248,6 +248,18 @@ TEST_F(PromiseCheckerTest, RespooledDuplicateExplainsRefusalsOnlyUntilItsReceipt
   }
 }
 
+TEST_F(PromiseCheckerTest, DuplicateThatIsAcceptedAtTheTimeOfTheFirstReceiptStaysUntilItsOwn) {
+  observations_.submissions[2] = {2, 10.9, 11, Accepted};
+  observations_.submissions.push_back({1, 15, 15.1, Refused});
+  observations_.outcomes.push_back({.row = 0, .time_s = 17, .duplicate_row = 2});
+  EXPECT_THAT(find_violations(), IsEmpty());
+  observations_.outcomes.push_back({0, 18});  // A repeated receipt is no evidence of a spooled copy.
+  for (const double receipt_s : {11.0, 13.0}) {
+    observations_.outcomes[2].time_s = receipt_s;
+    EXPECT_THAT(find_violations(), ElementsAre(ExplicitRefusal)) << receipt_s;
+  }
+}
+
 TEST_F(PromiseCheckerTest, DefaultQuotaExplainsOnlyRefusalsAboveIt) {
   scenario_.transfers[3].size_bytes = 301;
   observations_.submissions.push_back({3, 5, 5.1, Refused});

@@ -15,5 +15,7 @@ TEST(FailingSeedTest, QueuedFilesLeaveAfterTheLastFault) { EXPECT_TRUE(run_fault
 
 TEST(FailingSeedTest, RefusedAttemptLeavesNoRecord) { EXPECT_TRUE(run_fault_trial(714862).violations.empty()); }
 
+TEST(FailingSeedTest, RespooledDuplicateExplainsARefusal) { EXPECT_TRUE(run_fault_trial(209991).violations.empty()); }
+
 }  // namespace
 }  // namespace crossflow
