@@ -79,9 +79,33 @@ Moving only on a report without progress gave 6.4, 3.3 and 2.5 s for the table's
 
 **Wrong guess:** a request of its own every 400 ms is free. It shifted a marginal test on an uplink of 8 kbit/s, so such a request now also needs 4 MiB of data since the last.
 
+## Compound writes
+
+With syncs of 0.5 s on three equal nodes, a station reported one as slow. Writes took 1.5 s, but a file's first ones took 7 s, and its last two up to 18 s: those jobs also create the staging, or commit.
+
+| Option | Assessment |
+| --- | --- |
+| Omit a job that has committed, and the oldest running one | The previous rule. It misses the first writes, and a second job that tries the commit. It also hides a slow node's only running write |
+| Time the write inside the store | Not built. The simulator runs a job at once and charges its time afterwards, so it could not test this |
+| Commit in a job of its own | Not built. A directory has one such job at a time, and the first writes remain |
+| **Report such jobs in a class of their own** | Chosen |
+
+Each job of a file with several segments starts as *compound*. It also counts as *plain* once it has finished without a commit, if the node had stored a segment of that file before it began.
+A plain write is slow at 3 times the others' median, and a compound one at 16 times, because the longest commit had taken 14 times a write. Another node's compound writes are the reference only if it has no plain one.
+
+| | Before | Now |
+| --- | --- | --- |
+| Real processes, three files of 263 MB, syncs of 0.5 s on all nodes: runs with a false fault | 7 of 9, for 15 to 38 s | 0 of 9 |
+| Simulated, syncs of 0.1 to 1 s on all nodes, files of 20 to 250 MB, three seeds that no tuning used: fleets with a false fault | 9 of 36 | 0 of 36 |
+| Simulated, syncs of 0.1 to 1 s on one node and 5 ms on the others, files of 12 to 100 MB: fleets with a fault | 6 of 9 | 9 of 9 |
+| `fleet_slow_node`, seed 1, without payload: efficiency / worst share | 0.937 / 0.91 | 0.937 / 0.91 |
+
+The machine was shared. With one node's syncs at 0.3 s, real processes still give 40.0 receipts a second of 40.
+
 ## What remains
 
 1. The p99 still exceeds 5 s on one of those six seeds. After a move, the repair waits for three timeouts if the new owner shows progress.
 2. After a bypass, one unstriped file of up to 1 GB can fill half of the buffer again before the weight falls. Striping each file while any weight is reduced would bound that.
 3. Each station raises the fault by itself, so one slow node gives 40 of them. The fleet's status should merge them.
 4. A region with one ground node has nothing to compare it with, and keeps using it.
+5. If each node gets only one segment of each large file, all writes are compound. A node that is 3 to 16 times slower is then found only by its delay or by small files.

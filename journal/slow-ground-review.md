@@ -14,18 +14,26 @@ None lost, damaged or repeated a file.
 | A station with `seeds = []` passed the check | No check | The same |
 | After the removal of `scratch/`, the queue stayed off until a restart | The directory was created only once | `RemovedScratchDirectoryIsCreatedAgain` |
 | An unusable scratch disk raised no fault, and no log named the error | Only a counter | `FaultNamesTheErrorOfAnUnusableScratchDirectory` |
-| A healthy node was reported as slow, and avoided for up to 30 s (simulated, with syncs of 0.2 s) | The job of a file's last write also commits it. That took 8.4 s beside the other nodes' writes of 0.6 s. Two more causes remain | `CommitOfALargeFileIsNoFaultOfItsNode` |
+| A healthy node was reported as slow, and avoided for up to 30 s (simulated, with syncs of 0.2 s) | The job of a file's last write also commits it. That took 8.4 s beside the other nodes' writes of 0.6 s. | `CommitOfALargeFileIsNoFaultOfItsNode` |
+| The same with syncs of 0.5 s, in three of three real runs | I had guessed wrongly that the commit was the whole cause. See [compound writes](slow-ground-nodes.md#compound-writes) | `FirstAndLastWritesThatOverlapAreNoFaultOfTheirNode` |
 
 ## Faults that remain
-
-**A file's first and last writes still look like a slow node.** With syncs of 0.5 s on three equal nodes, two of four real runs raised the fault before the commit was excluded, and three of three after it.
-So my guess that the commit was the whole cause was wrong. A trace shows writes of 1.5 s, but 7 s for a file's first ones, and up to 18 s for its last two together. The likely causes are the creation of the staging,
-and that both last writes try the commit. A job's duration is the wrong measure: the store should time the write of the segment alone.
 
 **A store that is slow for all nodes can cause a bypass.** A node with two large files withholds credit before the others do. After 4 s the station treats it as failed, so
 the queries about its decoded segments reach another node, and the source sends them again. Two of seven real runs resent about a third of 790 MB, and took 50 s and 59 s, against 41 to 47 s for 0.3.0.
 I tried to suppress the bypass while the other nodes' writes were as slow. In four simulated fleets with syncs of 1.5 s, that cut the repairs by 46 to 86%, but two of them finished later
 (113 s for 99 s, and 178 s for 154 s). It was not kept. The cause is that a bypass moves the queries, and not only the data.
+
+Leaving the queries with the bypassed node is no fix either. Each cell is the last receipt in seconds, and the repairs as a part of the original symbols, in the test's fleet
+with seeds 1 to 4 and zero to three further files of 50 MB:
+
+| Variant | 1 | 2 | 3 | 4 | `StartedStreamsOfASlowReceiverDoNotBlockTheStation` |
+| --- | --- | --- | --- | --- | --- |
+| A bypass moves data and queries (kept) | 88, 27% | 127, 16% | 134, 25% | 132, 20% | Passes |
+| It moves only data | 136, 6% | 130, 5% | 145, 5% | 293, 12% | Fails: 33 s, for a limit of 26 |
+| No bypass | 140, 0% | 94, 0% | 103, 0% | 200, 0.3% | Fails |
+
+The likely reason is that the node which answers then knows nothing of the symbols that its substitute receives.
 
 **A common policer below the smallest window.** Its test had been removed with the detector that used the estimates, but the estimates still diverge: 0.47 and 5.8 Mbit/s behind one policer of 0.5 Mbit/s.
 With a token bucket in a UDP proxy and files of 1 MB, 28% of the symbols were repairs, and the station raised a false fault when the policer ended. 0.3.0 had 9%. With files of 3 MB the figures were 0% and 41%, and
@@ -66,7 +74,7 @@ with 2 Mbit/s both had none. The simulator's smallest queue, 16 KiB, does not re
 
 ## What remains
 
-1. Time only the write of a segment. Let a bypass move only data, and keep a node's decoded segments reachable for queries unless it is silent.
+1. During a bypass, query both the bypassed node and its substitute, and let the source use the report with more progress.
 2. A large file whose segments wait on one slow node stays there. In one trial, 200 MB were unfinished after 70 s beside two idle nodes.
 3. Raise a fault if a ground node's advertised address does not resolve for another node, or has another address family. Only seeds do now.
 4. Senders without a certificate can occupy all 128 pending ports. Limit them for each source host.

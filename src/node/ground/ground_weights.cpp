@@ -13,6 +13,8 @@ namespace {
 
 /// A node is slow at this multiple of the others' median.
 constexpr int kOutlierRatio = 3;
+/// The same for a compound write. One that commits a file has up to 14 times the syncs of a plain write.
+constexpr int kCompoundOutlierRatio = 16;
 constexpr Duration kToleratedDelay = 250ms;
 /// Writes may be slower than the others' for as long as they are below this latency and keep up with the data.
 constexpr Duration kToleratedLatency = 500ms;
@@ -112,17 +114,21 @@ bool GroundWeights::has_slow_writes(const GroundNodeState& node) const {
   const bool is_behind = node.write_load.backlog_bytes > kToleratedBacklogBytes;
   const auto exceeds_tolerance = [](const auto& entry) { return entry.second > kToleratedLatency; };
   if (!is_behind && std::ranges::none_of(node.write_load.latencies, exceeds_tolerance)) return false;
-  int slow_majority = 0;
+  std::map<WriteClass, bool> is_slow_by_class;
   for (const auto& [write_class, latency] : node.write_load.latencies) {
+    const WriteClass plain_class = get_plain_class(write_class);
     std::vector<Duration> latencies;
     for (const auto& [id, other] : nodes_) {
-      const auto position = other.write_load.latencies.find(write_class);
+      auto position = other.write_load.latencies.find(plain_class);
+      if (position == other.write_load.latencies.end()) position = other.write_load.latencies.find(write_class);
       if (&other != &node && position != other.write_load.latencies.end()) latencies.push_back(position->second);
     }
+    const int ratio = write_class == plain_class ? kOutlierRatio : kCompoundOutlierRatio;
     if (const std::optional<Duration> median = compute_median(std::move(latencies)))
-      slow_majority += latency > kOutlierRatio * std::max(*median, kMinComparedLatency) ? 1 : -1;
+      is_slow_by_class[plain_class] |= latency > ratio * std::max(*median, kMinComparedLatency);
   }
-  return slow_majority > 0;
+  const auto is_slow = [](const auto& entry) { return entry.second; };
+  return 2 * std::ranges::count_if(is_slow_by_class, is_slow) > std::ssize(is_slow_by_class);
 }
 
 void GroundWeights::update_percentages(TimePoint now) {

@@ -215,7 +215,9 @@ void StoreScheduler::start_segment_job(std::size_t store_index, StoreQueue& queu
   running_jobs_[job->id] = {job, &queue};
   job->write_class = make_write_class(
       find_content_store_index(job->get_first_file()).value_or(store_.get_content_store_count()), job->byte_count);
-  write_timer_.start_write(job->write_class, now, job->may_commit());
+  if (job->may_commit()) job->write_class = get_compound_class(job->write_class);
+  job->may_create_staging = !staged_files_.contains(job->get_first_file());
+  write_timer_.start_write(job->write_class, now);
   monitor_.submit_call(
       store_index, now,
       [this, running_job = *job, wall_time]() mutable {
@@ -280,8 +282,15 @@ bool StoreScheduler::end_segment_job(StoreQueue& queue, const SegmentJob& job, S
   if (running_jobs_.erase(job.id) == 0) return false;
   queue.finish_job(job, outcome, now);
   running_bytes_ -= job.byte_count;
-  const bool has_committed = !job.results.empty() && job.results.front() && job.results.front()->has_outcome;
-  write_timer_.finish_write(job.write_class, job.start_time, now, job.may_commit(), has_committed);
+  const bool has_only_staged = !job.results.empty() && job.results.front() && !job.results.front()->has_outcome &&
+                               !job.results.front()->needs_commit;
+  write_timer_.finish_write(job.write_class, job.start_time, now, has_only_staged && !job.may_create_staging);
+  if (staged_files_.size() == kMaxRememberedFileCount) staged_files_.clear();
+  if (has_only_staged) {
+    staged_files_.insert(job.get_first_file());
+  } else {
+    staged_files_.erase(job.get_first_file());
+  }
   return true;
 }
 

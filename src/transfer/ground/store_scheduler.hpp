@@ -72,6 +72,7 @@ class StoreScheduler {
     std::map<StoreProbe, Result<>> probe_results;
     WriteClass write_class = 0;
     std::uint64_t id = 0;
+    bool may_create_staging = false;
 
     [[nodiscard]] bool may_commit() const {
       return streams.front().assembly->get_header()->segmentation.get_segment_count() > 1;
@@ -162,6 +163,8 @@ class StoreScheduler {
   std::vector<StoreQueues> queues_;     ///< By store index.
   /// The store forgets a file's content store at an error, when its segments must least of all join other files.
   std::map<FileKey, std::size_t> last_content_store_indices_;
+  /// The unfinished files of which this node has stored a segment, so that their staging exists.
+  std::set<FileKey> staged_files_;
   /// The latest segments that a working store has refused. They are retried outside the backlog, so the end of the
   /// refusal is detected without a retransmission.
   std::map<RetentionKey, std::shared_ptr<const StreamAssembly>> retained_segments_;

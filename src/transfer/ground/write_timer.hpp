@@ -14,23 +14,26 @@ using WriteClass = std::uint32_t;
 
 WriteClass make_write_class(std::size_t store_index, std::uint64_t segment_bytes);
 
+/// A compound write is a job that may also create a file's staging or commit the file, so its duration is only an upper
+/// bound of the write's. Its class is that of the plain writes with this bit set.
+inline constexpr WriteClass kCompoundWriteBit = 1U << 31;
+constexpr WriteClass get_compound_class(WriteClass write_class) { return write_class | kCompoundWriteBit; }
+constexpr WriteClass get_plain_class(WriteClass write_class) { return write_class & ~kCompoundWriteBit; }
+
 /// Omits the time in a queue, which depends on how many of a slow store's files a node happens to have.
 class WriteTimer {
  public:
-  /// With `may_commit`, the write may turn out to be the last of several, whose job also commits the file.
-  void start_write(WriteClass write_class, TimePoint now, bool may_commit = false);
-  /// `start_time` and `may_commit` are those of a call to start_write() that has not been finished.
-  void finish_write(WriteClass write_class, TimePoint start_time, TimePoint now, bool may_commit = false,
-                    bool has_committed = false);
+  void start_write(WriteClass write_class, TimePoint now);
+  /// `write_class` and `start_time` are those of a call to start_write() that has not been finished. With `is_plain`,
+  /// a write that started in a compound class is recorded in the plain one.
+  void finish_write(WriteClass write_class, TimePoint start_time, TimePoint now, bool is_plain = false);
   /// Covers the classes with a running or recent write. A latency is that of the last write, or the time for which
-  /// none of the running writes has finished, if that is longer. A commit takes many times as long as a write, so it
-  /// does not count, and neither does the oldest running write that may be one.
+  /// none of the running writes has finished, if that is longer.
   [[nodiscard]] std::map<WriteClass, Duration> get_latencies(TimePoint now) const;
 
  private:
   struct Writes {
     std::multiset<TimePoint> start_times;  ///< Of those that run.
-    std::multiset<TimePoint> possible_commit_start_times;
     TimePoint finish_time = TimePoint::min();
     Duration latency{};
   };

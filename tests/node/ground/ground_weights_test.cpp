@@ -95,6 +95,24 @@ TEST_F(GroundWeightsTest, SlowerWritesDemoteANodeOnceItFallsBehind) {
   EXPECT_EQ(weights_.get_percentages().at(1), 0U);
 }
 
+TEST_F(GroundWeightsTest, CompoundWriteDemotesANodeOnlyBeyondTheDurationOfACommit) {
+  const WriteClass compound_class = get_compound_class(0);
+  for (NodeInput& node : nodes_) node.write_load = {{{0, 1500ms}, {compound_class, 1500ms}}};
+  nodes_[0].write_load.latencies[compound_class] = 21s;
+  run_for(10s);
+  EXPECT_TRUE(weights_.get_percentages().empty());
+  nodes_[0].write_load.latencies[compound_class] = 25s;
+  run_for(2s);
+  EXPECT_EQ(weights_.get_percentages().at(1), 0U);
+}
+
+TEST_F(GroundWeightsTest, CompoundWriteDoesNotHideASlowPlainWrite) {
+  for (NodeInput& node : nodes_) node.write_load = {{{0, 200ms}, {get_compound_class(0), 200ms}}};
+  nodes_[0].write_load = {{{0, 800ms}, {get_compound_class(0), 800ms}}};
+  run_for(2s);
+  EXPECT_EQ(weights_.get_percentages().at(1), 0U);
+}
+
 TEST(DelayMeterTest, ReturnsTheAgeOfTheOldestItemAlsoAfterAWithdrawal) {
   DelayMeter meter;
   const TimePoint start;

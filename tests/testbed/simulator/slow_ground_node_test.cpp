@@ -101,8 +101,17 @@ TEST(SlowGroundNodeTest, FirstAndLastWritesThatOverlapAreNoFaultOfTheirNode) {
     for (const Duration sync_latency : {500ms, 1000ms})
       fault_seconds += count_slow_node_seconds(make_slow_store_scenario(sync_latency, rate, 250'000'000));
   }
-  // Expected to fail: all of a file's first writes wait for its staging, and several last ones can each try the commit.
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(fault_seconds, 0), "fault_seconds");
+  EXPECT_EQ(fault_seconds, 0);
+}
+
+TEST(SlowGroundNodeTest, StationReportsANodeWithSlowSyncsUnderOnlyLargeFiles) {
+  for (const std::uint64_t file_bytes : {12'000'000, 100'000'000}) {
+    TestScenario scenario = make_slow_store_scenario(5ms, 400_mbps, file_bytes);
+    for (std::uint64_t offset = 0; offset < 1'500'000'000; offset += file_bytes)
+      scenario.add_file(0, file_bytes, to_seconds(offset / 300_mbps));
+    scenario.slow_faults = {{0, 1000, /*is_store=*/false, scenario.get_ground_node(0), {.sync_latency = 300ms}}};
+    EXPECT_GT(count_slow_node_seconds(scenario), 20) << file_bytes;
+  }
 }
 
 TEST(SlowGroundNodeTest, BacklogOfAStoreThatIsSlowForAllNodesIsNotSentAgain) {

@@ -23,15 +23,18 @@ TEST(WriteTimerTest, ReportsARunningWriteAndThenItsLatencyUntilItIsStale) {
   EXPECT_TRUE(timer.get_latencies(kStartTime + 8s).empty());
 }
 
-TEST(WriteTimerTest, CommitDoesNotCountButASecondRunningWriteDoes) {
+TEST(WriteTimerTest, CompoundWriteCountsAsPlainOnlyAfterItHasFinishedAsOne) {
+  using Latencies = std::map<WriteClass, Duration>;
+  const WriteClass plain_class = make_write_class(3, 8 << 20);
+  const WriteClass compound_class = get_compound_class(plain_class);
   WriteTimer timer;
-  timer.start_write(7, kStartTime, /*may_commit=*/true);
-  EXPECT_TRUE(timer.get_latencies(kStartTime + 5s).empty());
-  timer.start_write(7, kStartTime + 5s, /*may_commit=*/true);
-  EXPECT_EQ(timer.get_latencies(kStartTime + 8s).at(7), 3s);
-  timer.finish_write(7, kStartTime + 5s, kStartTime + 9s, /*may_commit=*/true, /*has_committed=*/false);
-  timer.finish_write(7, kStartTime, kStartTime + 10s, /*may_commit=*/true, /*has_committed=*/true);
-  EXPECT_EQ(timer.get_latencies(kStartTime + 10s).at(7), 4s);
+  timer.start_write(compound_class, kStartTime);
+  timer.start_write(compound_class, kStartTime + 5s);
+  EXPECT_EQ(timer.get_latencies(kStartTime + 8s), (Latencies{{compound_class, 8s}}));
+  timer.finish_write(compound_class, kStartTime + 5s, kStartTime + 9s, /*is_plain=*/true);
+  EXPECT_EQ(timer.get_latencies(kStartTime + 14s), (Latencies{{plain_class, 4s}, {compound_class, 5s}}));
+  timer.finish_write(compound_class, kStartTime, kStartTime + 14s);
+  EXPECT_EQ(timer.get_latencies(kStartTime + 14s), (Latencies{{compound_class, 14s}}));
 }
 
 TEST(WriteTimerTest, OneHungWriteDoesNotCountWhileOthersFinish) {
