@@ -1,6 +1,8 @@
 // The simulator itself: determinism, the scenario format's faults, the auditors and the fixed fault seeds.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
+#include "node/ground/ground_node.hpp"
 #include "testbed/fault_trials/fault_trial.hpp"
 #include "tests/testbed/simulator/test_scenario.hpp"
 
@@ -77,6 +79,38 @@ TEST(SimulationTest, GroundReportsACloneWhoseOnlyNeighborIsItsOriginal) {
   const RunRecord record = Simulation(scenario, std::move(setup)).finish_run();
   EXPECT_THAT(list_statistics(record, scenario.get_ground_node(0)).back().faults,
               Contains(Field(&ComponentFault::component, "identity")));
+}
+
+/// Returns the longest time from the start of a clone to its report, over the phases of the original's announcements.
+double measure_max_clone_report_delay_s(bool restarts_ground_node) {
+  TestScenario scenario(/*satellite_count=*/2, /*station_count=*/1, /*ground_node_count=*/1);
+  scenario.duration_s = 400;
+  for (const NodeIndex satellite : {0, 1}) scenario.add_link(satellite, scenario.get_station(0));
+  double max_delay_s = 0;
+  for (int start_s = 130; start_s < 190; start_s += 10) {
+    Simulation simulation(scenario, make_simulation_setup(scenario));
+    while (simulation.get_time_s() < start_s) simulation.run_step();
+    SimulatedHost& ground_host = simulation.get_hosts()[scenario.get_ground_node(0)];
+    if (restarts_ground_node) ground_host.kill_process();
+    simulation.get_hosts()[0].kill_process();
+    simulation.get_hosts()[0].set_identity(scenario.get_identity(1));
+    const auto has_identity_fault = [&] {
+      return ground_host.get_node() != nullptr && std::ranges::count(ground_host.get_node()->get_statistics().faults,
+                                                                     "identity", &ComponentFault::component) > 0;
+    };
+    while (!has_identity_fault() && simulation.get_time_s() < scenario.duration_s) simulation.run_step();
+    EXPECT_TRUE(has_identity_fault()) << "start_s " << start_s;
+    max_delay_s = std::max(max_delay_s, simulation.get_time_s() - start_s);
+  }
+  return max_delay_s;
+}
+
+TEST(SimulationTest, RestartOfTheGroundNodeDelaysNoReportOfAClone) {
+  constexpr double kMaxDelaySeconds = 70;  // One announcement interval, and the setup of the sessions.
+  EXPECT_LT(measure_max_clone_report_delay_s(/*restarts_ground_node=*/false), kMaxDelaySeconds);
+  const double delay_s = measure_max_clone_report_delay_s(/*restarts_ground_node=*/true);
+  // Expected to fail. docs/known-issues.md describes this known issue.
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(delay_s, kMaxDelaySeconds), "delay_s");
 }
 
 TEST(AuditorTest, ReportsAFileLostByASpoolDiskThatIgnoresSyncs) {

@@ -37,6 +37,16 @@ TEST(WriteTimerTest, CompoundWriteCountsAsPlainOnlyAfterItHasFinishedAsOne) {
   EXPECT_EQ(timer.get_latencies(kStartTime + 14s), (Latencies{{compound_class, 14s}}));
 }
 
+TEST(WriteTimerTest, CommitDoesNotReplaceARecentPlainLatency) {
+  const WriteClass compound_class = get_compound_class(7);
+  WriteTimer timer;
+  timer.start_write(compound_class, kStartTime);
+  timer.start_write(compound_class, kStartTime + 5s);
+  timer.finish_write(compound_class, kStartTime + 5s, kStartTime + 9s, /*is_plain=*/true);
+  timer.finish_write(compound_class, kStartTime, kStartTime + 10s);
+  EXPECT_EQ(timer.get_latencies(kStartTime + 10s).at(7), 4s);
+}
+
 TEST(WriteTimerTest, OneHungWriteDoesNotCountWhileOthersFinish) {
   WriteTimer timer;
   timer.start_write(7, kStartTime);
