@@ -201,7 +201,7 @@ class DirectoryBlobStore final : public BlobStore {
                              compute_content_checksum(content), hash};
     early_read_back_.set_verified(upload.attempt, index, /*is_verified=*/false);
     RETURN_IF_ERROR(output->write_vectored(range.offset, content));
-    RETURN_IF_ERROR(output->sync_data());
+    RETURN_IF_ERROR(sync_upload(upload.attempt, *output));
     if (early_read_back_.is_watched(upload.attempt))
       early_read_back_.set_verified(upload.attempt, index, content_handler_.verify_range(*output, range) == true);
     return StoredSegment{.hash = hash, .checksum = range.checksum};
@@ -447,6 +447,14 @@ class DirectoryBlobStore final : public BlobStore {
     return {};
   }
 
+  /// After an I/O error, the page cache can hold bytes that no later sync stores, in any segment that was written
+  /// twice. A read-back could accept them, so the upload is removed.
+  Result<> sync_upload(const Attempt& attempt, File& content) {
+    Result<> result = content.sync_data();
+    if (!result && result.error().code == ErrorCode::Io) std::ignore = remove_upload(attempt, /*has_lost=*/false);
+    return result;
+  }
+
   /// A link alters the change time, so the modification time shows that no write came between.
   Result<> link_upload(Blob& blob, const std::string& path) {
     const std::string source = get_complete_upload_path(*blob.upload) + kContentName;
@@ -454,6 +462,8 @@ class DirectoryBlobStore final : public BlobStore {
     ASSIGN_OR_RETURN(const auto content, file_system_.open_file(source, OpenMode::Read));
     ASSIGN_OR_RETURN(const ChangeTime change_time, content->get_change_time());
     if (change_time != blob.verified_change_time) return make_change_error(source);
+    // The read-back may have seen unsynced bytes of an interrupted duplicate write.
+    RETURN_IF_ERROR(sync_upload(*blob.upload, *content));
     RETURN_IF_ERROR(file_system_.link_file(source, path));
     ASSIGN_OR_RETURN(blob.verified_change_time, content->get_change_time());
     ASSIGN_OR_RETURN(const std::uint64_t modification_time, read_modification_time(file_system_, path));

@@ -319,6 +319,38 @@ TEST_P(CatalogFaultTest, SurvivesRandomInterleavingsWithFaults) {
   }
 }
 
+/// Damages a stored segment on disk, and then fails a duplicate write that repairs it only in the page cache.
+void check_release_after_failed_duplicate_write(const DiskFaults& faults) {
+  for (std::uint64_t seed = 0; seed < 20; ++seed) {
+    CatalogSite site("d", seed);
+    const auto store = site.start_process();
+    const SampleFile& file = kFiles[Large];
+    require_value(file.write_segment(*store, 0));
+    require_value(file.write_segment(*store, 1));
+    const std::string area = CatalogSite::get_directory(0) + "/.crossflow/staging/" + kKey.tenant;
+    const std::string path = area + "/" + require_value(site.observer->list_directory(area)).at(0) + "/content";
+    const auto content = require_value(site.observer->open_file(path, OpenMode::Write));
+    require_value(content->write_bytes(0, Bytes{static_cast<std::uint8_t>(file.content[0] ^ 1)}));
+    require_value(content->sync_data());
+
+    site.disk.set_faults(faults);
+    ASSERT_FALSE(file.write_segment(*store, 0));
+    site.disk.set_faults({});
+    // The first commit may find that the upload is discarded.
+    ASSERT_TRUE(file.deliver_file(*store) || file.deliver_file(*store)) << "seed " << seed;
+    site.lose_power();
+    ASSERT_TRUE(site.take_releases(kKey, file.release.name) == std::vector<Bytes>{file.content}) << "seed " << seed;
+  }
+}
+
+TEST(DuplicateSegmentTest, ReleaseIsDurableAfterAPartialWrite) {
+  check_release_after_failed_duplicate_write({.write_failure_probability = 1});
+}
+
+TEST(DuplicateSegmentTest, ReleaseIsDurableAfterAFailedSync) {
+  check_release_after_failed_duplicate_write({.sync_failure_probability = 1});
+}
+
 TEST(CatalogFaultCheckTest, DetectsADiskThatIgnoresSync) {
   MockS3Server server;
   Race race("d", 1, server);

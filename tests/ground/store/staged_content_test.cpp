@@ -44,6 +44,21 @@ class StagedContentTest : public testing::Test {
     for (const std::uint32_t index : {0, 1, 2}) require_value(file_.write_segment(*store_, index));
   }
 
+  /// Damages a stored segment on disk, and then sends it again with `faults` on any write. Returns
+  /// whether the release is durable.
+  bool has_durable_release_after_duplicate_write(const DiskFaults& faults) {
+    write_all_segments();
+    const auto content = require_value(file_system_->open_file(find_staged_file(), OpenMode::Write));
+    require_value(content->write_bytes(0, Bytes{static_cast<std::uint8_t>(file_.content[0] ^ 1)}));
+    require_value(content->sync_data());
+    intercept_operation("write", kStagingPath, [&] { disk_.set_faults(faults); });
+    std::ignore = file_.write_segment(*store_, 0);
+    action_ = nullptr;
+    disk_.set_faults({});
+    if (!file_.deliver_file(*store_)) require_value(file_.deliver_file(*store_));
+    return disk_.is_durable("store/acme/scene/" + file_.release.name);
+  }
+
   void commit_without_publication() {
     require_value(file_system_->open_file("store/acme", OpenMode::Create));
     ASSERT_FALSE(file_.deliver_file(*store_));
@@ -139,6 +154,14 @@ class StagedContentTest : public testing::Test {
   std::unique_ptr<DeliveryStore> store_ = open_store();
   SampleFile file_{{"acme", "scene"}, 1, 3 * kSegmentBytes, kSegmentBytes};
 };
+
+TEST_F(StagedContentTest, ReleaseIsDurableAfterAPartialDuplicateWrite) {
+  EXPECT_TRUE(has_durable_release_after_duplicate_write({.write_failure_probability = 1}));
+}
+
+TEST_F(StagedContentTest, ReleaseIsDurableAfterAFailedSyncOfADuplicateWrite) {
+  EXPECT_TRUE(has_durable_release_after_duplicate_write({.sync_failure_probability = 1}));
+}
 
 TEST_F(StagedContentTest, CommitDetectsAWriteBetweenTwoSegments) {
   require_value(file_.write_segment(*store_, 0));

@@ -11,6 +11,10 @@ TEST(FailingSeedTest, StagedFileWithAFlippedBitIsNotReleased) {
   EXPECT_TRUE(run_fault_trial(116501).violations.empty());
 }
 
+TEST(FailingSeedTest, FailedDuplicateWriteLeavesTheReleaseDurable) {
+  EXPECT_TRUE(run_fault_trial(2113288, /*has_catalog=*/true).violations.empty());
+}
+
 TEST(FailingSeedTest, QueuedFilesLeaveAfterTheLastFault) { EXPECT_TRUE(run_fault_trial(421116).violations.empty()); }
 
 TEST(FailingSeedTest, RefusedAttemptLeavesNoRecord) { EXPECT_TRUE(run_fault_trial(714862).violations.empty()); }

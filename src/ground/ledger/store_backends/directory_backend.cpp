@@ -346,6 +346,9 @@ class DirectoryBackend final : public StoreBackend {
     RETURN_IF_ERROR(check_staged_size(*output, upload.attempt, file.size));
     const ContentRange range{index * file.segment_bytes, file.get_segment_size(index),
                              compute_content_checksum(content), hash};
+    // A failed duplicate write could leave bytes in the page cache that pass the read-back, but are not durable.
+    ASSIGN_OR_RETURN(const bool is_stored, has_segment_marker(*this, upload.attempt, index, range));
+    if (is_stored) return {};
     early_read_back_.set_verified(upload.attempt, index, /*is_verified=*/false);
     RETURN_IF_ERROR(output->write_vectored(range.offset, content));
     RETURN_IF_ERROR(output->sync_data());

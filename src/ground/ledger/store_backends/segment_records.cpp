@@ -9,6 +9,12 @@ std::string get_claim_key(const Attempt& attempt, std::uint64_t index) {
   return get_progress_key(attempt, fmt::format("claim_{}", index));
 }
 
+std::string get_marker_key(const Attempt& attempt, std::uint32_t index, const ContentRange& segment) {
+  CROSSFLOW_CHECK(segment.checksum);
+  return get_progress_key(
+      attempt, fmt::format("segment_{}_{}_{}_{}", index, to_hex(segment.sha256), segment.size, *segment.checksum));
+}
+
 }  // namespace
 
 Result<bool> claim_segment(StoreBackend& backend, const Attempt& attempt, std::uint32_t index, const Digest& hash) {
@@ -24,10 +30,12 @@ Result<bool> has_segment_claim(StoreBackend& backend, const Attempt& attempt, st
 
 Result<> create_segment_marker(StoreBackend& backend, const Attempt& attempt, std::uint32_t index,
                                const ContentRange& segment) {
-  CROSSFLOW_CHECK(segment.checksum);
-  const std::string name =
-      fmt::format("segment_{}_{}_{}_{}", index, to_hex(segment.sha256), segment.size, *segment.checksum);
-  return ignore_error(ErrorCode::AlreadyExists, backend.create_record(get_progress_key(attempt, name), ""));
+  return ignore_error(ErrorCode::AlreadyExists, backend.create_record(get_marker_key(attempt, index, segment), ""));
+}
+
+Result<bool> has_segment_marker(StoreBackend& backend, const Attempt& attempt, std::uint32_t index,
+                                const ContentRange& segment) {
+  return backend.has_entry(get_marker_key(attempt, index, segment));
 }
 
 StoredSegments parse_segment_markers(std::span<const std::string> progress_names) {

@@ -14,6 +14,8 @@ Result<bool> has_segment_claim(StoreBackend& backend, const Attempt& attempt, st
 /// Records that `segment` is durable. The marker itself becomes durable with the attempt's next claim or decision.
 Result<> create_segment_marker(StoreBackend& backend, const Attempt& attempt, std::uint32_t index,
                                const ContentRange& segment);
+Result<bool> has_segment_marker(StoreBackend& backend, const Attempt& attempt, std::uint32_t index,
+                                const ContentRange& segment);
 /// Returns the markers among the names in an attempt's progress directory.
 StoredSegments parse_segment_markers(std::span<const std::string> progress_names);
 
