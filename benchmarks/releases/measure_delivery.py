@@ -91,7 +91,7 @@ def measure_case(case: str, catalog: str) -> str:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("cases", nargs="*", default=["s3:s3:10000:5e3", "s3:directory:10000:5e3", "s3:s3:1:2e9"])
-    parser.add_argument("--catalog", choices=["sqlite", "postgres", ""], default="sqlite", help="'' for none")
+    parser.add_argument("--catalog", choices=["sqlite", "postgres"], default="sqlite")
     arguments = parser.parse_args()
     for case in arguments.cases:
         print(measure_case(case, arguments.catalog), flush=True)

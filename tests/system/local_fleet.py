@@ -21,8 +21,8 @@ PREVIOUS_BINARY = REPOSITORY / "build/released/1357db8/crossflow"  # The release
 LAST_RELEASE_BINARY = REPOSITORY / "build/released/a541ae8/crossflow"  # The oldest supported peer.
 TENANT = "imaging"
 TIMEOUT_S = 120.0
-# "sqlite" or "postgres" gives the stores of each fleet a catalog.
-DEFAULT_CATALOG = os.environ.get("CROSSFLOW_TEST_CATALOG", "")
+# With "postgres", each fleet gets its own server.
+DEFAULT_CATALOG = os.environ.get("CROSSFLOW_TEST_CATALOG") or "sqlite"
 
 
 def run_crossflow(*arguments: str | Path, exit_code: int = 0, **options: Any) -> subprocess.CompletedProcess[str]:
@@ -79,14 +79,15 @@ class Node:
         self.log_path = directory / f"{name}.log"
         self.socket_path = directory / name / "api.sock"
         self.process: subprocess.Popen[bytes] | None = None
-        self.catalog = ""  # As for LocalFleet.
+        self.catalog = "sqlite"  # As for LocalFleet.
 
     def write_configuration(self) -> Path:
         settings = dict(self.settings)
-        if self.catalog and self.binary in (None, BINARY) and settings.get("store", {}).get("locations"):
-            first_store = str(settings["store"]["locations"][0])
-            path = "catalog.sqlite" if first_store.startswith("s3://") else f"{first_store}/.crossflow/catalog.sqlite"
-            settings["store"] = {"catalog": path if self.catalog == "sqlite" else self.catalog} | settings["store"]
+        if self.binary in (None, BINARY) and settings.get("store", {}).get("locations"):
+            if self.catalog != "sqlite":
+                settings["store"] = {"catalog": self.catalog} | settings["store"]
+            elif str(settings["store"]["locations"][0]).startswith("s3://"):  # The default would serve only one node.
+                settings["store"] = {"catalog": "catalog.sqlite"} | settings["store"]
         lines = (f"{key} = {format_toml_value(value)}\n" for key, value in settings.items())
         self.configuration_path.write_text("".join(lines))
         return self.configuration_path
@@ -158,7 +159,7 @@ class LocalFleet:
     def __init__(self, directory: Path) -> None:
         self.directory = directory
         self.store_directory = directory / "store"
-        self.catalog = ""  # Of the nodes that are added later: "sqlite" for a file in the first store, or a URI.
+        self.catalog = "sqlite"  # Of the nodes that are added later: "sqlite", or a value of store.catalog.
         self.nodes: dict[str, Node] = {}
         run_crossflow("keys", "init", "--keys", directory / "keys")
 

@@ -148,7 +148,6 @@ def test_cursor_of_an_earlier_process_reports_a_gap(node: Node) -> None:
 
 
 def test_openapi_file_matches_the_node(node: Node, fleet: LocalFleet) -> None:
-    fleet.catalog = "sqlite"
     ground = fleet.add_node("ground", "ground")
     ground.start()
     document = yaml.safe_load((REPOSITORY / "docs/openapi.yaml").read_text())

@@ -21,6 +21,7 @@ from emulation import (
 )
 from local_fleet import run_crossflow, wait_until
 from minio_server import BUCKET, MINIO_PROGRAM, MinioServer
+from postgres_server import PostgresServer
 
 TRANSFERS = "0,sat-0,imaging,9000000\n0,sat-1,weather,0\n1,sat-2,weather,300000\n2,sat-1,imaging,1000\n"
 SETTINGS = "duration_s = 5\ndrain_s = 15"
@@ -113,13 +114,12 @@ def test_resumed_host_still_has_the_files_that_it_accepted(tmp_path: Path) -> No
 def test_ground_nodes_on_different_hosts_share_an_s3_store(tmp_path: Path) -> None:
     scenario = write_scenario(tmp_path, TRANSFERS, settings=SETTINGS)
     server = MinioServer(tmp_path)
-    try:
+    with PostgresServer() as database, ExitStack() as cleanup:
+        cleanup.callback(server.kill_process)
         server.start_process()
-        stores = ["--store", f"s3://{BUCKET}/first", "--store", f"s3://{BUCKET}/second"]
+        stores = ["--store", f"s3://{BUCKET}/first", "--store", f"s3://{BUCKET}/second", "--catalog", database.uri]
         # Segments that scaled too would be below the minimum size of an S3 part.
         parts = run_launchers(tmp_path, scenario, "--scale", "0.6", *stores, env=os.environ | server.client_environment)
-    finally:
-        server.kill_process()
     assert (parts[1] / "nodes/ground-1").exists()
     run_crossflow("merge", scenario, *parts, "--output", tmp_path / "run")
     check_complete_record(tmp_path / "run")

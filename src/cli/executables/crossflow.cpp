@@ -3,7 +3,7 @@
 #include "cli/ground/ground_commands.hpp"
 #include "cli/testbed/testbed_commands.hpp"
 #include "daemon/process/daemon.hpp"
-#include "ground/releases/store_access.hpp"
+#include "ground/delivery/store_access.hpp"
 #include "ground/service/ground_services.hpp"
 #include "satellite/service/satellite_service.hpp"
 #include "testbed/baselines/baselines.hpp"

@@ -6,9 +6,8 @@
 #include "cli/common/exit_code.hpp"
 #include "cli/ground/ground_commands.hpp"
 #include "ground/delivery/catalog_commands.hpp"
+#include "ground/delivery/hang_monitor.hpp"
 #include "ground/queries/query_commands.hpp"
-#include "ground/releases/hang_monitor.hpp"
-#include "ground/releases/release_commands.hpp"
 
 namespace crossflow {
 namespace {
@@ -52,22 +51,11 @@ void add_api_options(CLI::App& command, ReleaseOptions& options) {
                  ->envname("CROSSFLOW_TOKEN_FILE"));
 }
 
-/// A command's two implementations.
-struct Runner {
-  Result<> (*run_on_catalog)(const CatalogAddress&, const ReleaseOptions&) = nullptr;
-  Result<> (*run_on_ledger)(const ReleaseOptions&) = nullptr;  ///< For a store that has its own ledger.
-};
+using Runner = Result<> (*)(const CatalogAddress&, const ReleaseOptions&);
 
 Result<> run_command(Runner runner, const ReleaseOptions& options) {
-  ASSIGN_OR_RETURN(const auto address, options.manifest_path ? std::nullopt : find_catalog(options));
-  if (address) return runner.run_on_catalog != nullptr ? runner.run_on_catalog(*address, options) : Result<>();
-  if (runner.run_on_ledger == nullptr || options.satellite || options.product || !options.metadata.empty() ||
-      options.should_abandon || options.should_forget_mounts ||
-      (options.end_time && runner.run_on_ledger != report_usage)) {
-    return make_error(ErrorCode::InvalidArgument,
-                      "this command, or one of its options, needs --catalog or a --store that has a catalog");
-  }
-  return runner.run_on_ledger(options);
+  ASSIGN_OR_RETURN(const CatalogAddress address, options.manifest_path ? CatalogAddress() : find_catalog(options));
+  return runner(address, options);
 }
 
 }  // namespace
@@ -104,13 +92,13 @@ void add_releases_commands(CLI::App& app, int& exit_code) {
     return command;
   };
 
-  CLI::App* const list = add_command("list", "List releases, oldest first", {run_list_command, list_releases});
+  CLI::App* const list = add_command("list", "List releases, oldest first", run_list_command);
   list->add_flag("--follow", options->should_follow, "Keep printing new releases, or wait for the named ones");
   list->add_option("--cursor", options->cursor_path, "File that remembers which releases have been listed")
       ->excludes("file_id");
 
-  CLI::App* const deliver = add_command("deliver", "Copy a tenant's releases to its own storage, and call its webhook",
-                                        {run_deliver_command, deliver_releases});
+  CLI::App* const deliver =
+      add_command("deliver", "Copy a tenant's releases to its own storage, and call its webhook", run_deliver_command);
   deliver->add_option("--to", options->destination, "The tenant's directory or s3://BUCKET[/PREFIX]");
   deliver->add_option("--profile", options->aws_profile, "AWS profile for that bucket")->needs("--to");
   CLI::Option* const webhook =
@@ -131,17 +119,15 @@ void add_releases_commands(CLI::App& app, int& exit_code) {
       ->add_option("--product-timeout", options->product_timeout,
                    "Report a product as incomplete after this long without a further file")
       ->capture_default_str();
-  add_store_command(*releases, "backlog", "Show the releases that wait for their delivery",
-                    {run_backlog_command, report_backlog})
+  add_store_command(*releases, "backlog", "Show the releases that wait for their delivery", run_backlog_command)
       ->add_flag("--prometheus", options->is_prometheus, "Print metrics in the Prometheus text format")
       ->excludes("--json");
-  add_whole_store_command(*releases, "compact", "Pack the records of old releases in a directory store",
-                          {nullptr, compact_releases})
-      ->add_option("--older-than", options->compaction_age, "Leave the records of younger releases as they are")
-      ->capture_default_str();
+  releases->add_subcommand("compact", "Does nothing; scheduled jobs for version 0.3.0 still call it")
+      ->group("")
+      ->allow_extras();
 
-  CLI::App* const usage = add_store_command(app, "usage", "Show each tenant's delivered bytes, latency and rate",
-                                            {run_usage_command, report_usage});
+  CLI::App* const usage =
+      add_store_command(app, "usage", "Show each tenant's delivered bytes, latency and rate", run_usage_command);
   for (CLI::App* const command : {list, deliver, usage}) {
     CLI::Option* const since = command->add_option(
         "--since", options->start_time, "Omit earlier releases: a date, an RFC 3339 time, or an age such as 36h");
@@ -149,16 +135,14 @@ void add_releases_commands(CLI::App& app, int& exit_code) {
   }
   usage->add_option("--until", options->end_time, "Omit releases from this time on");
 
-  CLI::App* const verify =
-      add_command("verify", "Check files against their signed receipts", {run_verify_command, verify_releases});
+  CLI::App* const verify = add_command("verify", "Check files against their signed receipts", run_verify_command);
   CLI::Option* const manifest =
       verify->add_option("--manifest", options->manifest_path, "Check this manifest and --file, without a store");
   CLI::Option* const file = verify->add_option("--file", options->file_path, "The file that --manifest describes");
   verify->add_flag("--skip-removed", options->skips_removed, "Accept that files were taken or pruned");
   manifest->needs(file->needs(manifest));
 
-  CLI::App* const fetch =
-      add_command("fetch", "Verify files and copy them out of the store", {run_verify_command, verify_releases});
+  CLI::App* const fetch = add_command("fetch", "Verify files and copy them out of the store", run_verify_command);
   fetch->add_option("--output", options->output_directory, "Directory that receives TENANT/FILE_ID/NAME")->required();
   fetch->add_flag("--tree", options->is_tree, "Write TENANT/NAME instead, which restores a directory that was sent");
   for (CLI::App* const command : {verify, fetch}) {
@@ -171,8 +155,8 @@ void add_releases_commands(CLI::App& app, int& exit_code) {
   for (CLI::App* const command : {list, verify, fetch}) add_filter_options(*command, *options);
   for (CLI::App* const command : {list, verify, fetch, usage}) add_api_options(*command, *options);
 
-  CLI::App* const serve = add_whole_store_command(*releases, "serve", "Answer the queries of tenants on other machines",
-                                                  {run_serve_command});
+  CLI::App* const serve =
+      add_whole_store_command(*releases, "serve", "Answer the queries of tenants on other machines", run_serve_command);
   serve->add_option("--tokens", options->token_directory, "Directory with a file TENANT.token for each tenant")
       ->required();
   serve->add_option("--listen", options->listen_address, "HOST:PORT; port 0 selects a free one")->capture_default_str();

@@ -54,7 +54,7 @@ void add_emulate_command(CLI::App& app, int& exit_code) {
       ->add_option("--store", options->store_locations,
                    "A directory or s3://BUCKET/PREFIX for the store; may be repeated")
       ->allow_extra_args(false);
-  command->add_option("--catalog", options->catalog, "sqlite, or the postgresql:// URI of an empty database");
+  command->add_option("--catalog", options->catalog, "The postgresql:// URI of an empty database. Default: SQLite");
   command->add_option("--node-executable", options->node_executable, "Run the nodes of another release or build")
       ->check(CLI::ExistingFile);
   command

@@ -21,7 +21,6 @@ void add_simulate_command(CLI::App& app, int& exit_code) {
   command->add_flag_callback(
       "--no-payload", [options] { options->has_payload = false; },
       "Keep packets, lengths and ranks, but skip file bytes, hashes and ciphers");
-  command->add_flag("--catalog", options->has_catalog, "Give the fleet a catalog");
   command->add_option("--threads", options->thread_count, "Threads that step the nodes; no score depends on it")
       ->check(CLI::Range(1, 1024));
   command->footer("Exit codes: 0 every promise held, 1 a promise was violated, 2 bad input.");
@@ -45,10 +44,7 @@ void add_faults_command(CLI::App& app, int& exit_code) {
   const auto options = std::make_shared<TrialsOptions>();
   CLI::App* command = app.add_subcommand("simulate-faults", "Check the promises on random fleets under random faults");
   add_trials_options(*command, *options, "Print each seed's links, files, faults and final state");
-  const CLI::Option* catalog =
-      command->add_flag("--catalog")->description("Give each fleet a catalog, and also restore and lose it");
-  command->callback(
-      [options, catalog, &exit_code] { exit_code = report_verdict(run_fault_trials(*options, catalog->count() > 0)); });
+  command->callback([options, &exit_code] { exit_code = report_verdict(run_fault_trials(*options)); });
 }
 
 void add_fleets_command(CLI::App& app, int& exit_code) {

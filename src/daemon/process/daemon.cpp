@@ -147,7 +147,7 @@ class Daemon {
     HttpRouter api_router = metrics_router;
     add_private_routes(api_router);
     const ApiSettings& settings = configuration_.api;
-    const bool admits_tenants = (credentials_.get_identity().role == Role::Satellite || configuration_.store.catalog) &&
+    const bool admits_tenants = credentials_.get_identity().role != Role::Station &&
                                 !is_within_directory(settings.socket_path, configuration_.state_directory);
     servers_.emplace(settings, admits_tenants, std::move(api_router), std::move(metrics_router));
     if (settings.metrics_address && SocketAddress::is_numeric(*settings.metrics_address).value_or(false))

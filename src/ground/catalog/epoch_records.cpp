@@ -47,8 +47,7 @@ std::string encode_epoch_record(const EpochRecord& record) {
 Result<bool> has_catalog_store(BlobStore& store) {
   ASSIGN_OR_RETURN(const auto format, store.read_record(kFormatKey));
   if (!format || format == kCatalogStoreFormat) return format.has_value();
-  return make_error(ErrorCode::UnsupportedFormat,
-                    "it is a {:?}, which has no catalog; remove store.catalog, or list a new store",
+  return make_error(ErrorCode::UnsupportedFormat, "it is a {:?}, which this version cannot open",
                     format->substr(0, format->find('\n')));
 }
 

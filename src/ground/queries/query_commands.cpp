@@ -105,6 +105,7 @@ Result<> run_list_command(const CatalogAddress& address, const ReleaseOptions& o
 
 Result<> run_verify_command(const CatalogAddress& address, const ReleaseOptions& options) {
   ASSIGN_OR_RETURN(ReleaseVerifier verifier, ReleaseVerifier::open(options));
+  if (options.manifest_path) return verifier.verify_manifest_file();
   ReleaseQuery query{.includes_losses = true};
   ASSIGN_OR_RETURN(query.filter, parse_filter(options));
   ASSIGN_OR_RETURN(const auto source, open_release_source(address, options));

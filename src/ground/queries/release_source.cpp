@@ -62,15 +62,19 @@ Result<> add_store(BlobStore& store, CatalogAddress& address) {
 
 }  // namespace
 
-Result<std::optional<CatalogAddress>> find_catalog(const ReleaseOptions& options) {
+Result<CatalogAddress> find_catalog(const ReleaseOptions& options) {
   CatalogAddress address{.location = options.catalog};
   if (options.api_url || (options.socket_path && options.stores.empty() && !options.catalog)) return CatalogAddress();
-  if (options.stores.empty()) return options.catalog ? std::optional(address) : std::nullopt;
+  if (options.stores.empty() && options.catalog) return address;
+  if (options.stores.empty())
+    return make_error(ErrorCode::InvalidArgument, "name the delivery store with --store or CROSSFLOW_STORE");
   StoreSet stores;
   ASSIGN_OR_RETURN(BlobStore* const first_store, stores.get_store(options.stores[0]));
   if (!options.catalog) {
-    ASSIGN_OR_RETURN(const auto format, first_store->read_record("format"));
-    if (format != kCatalogStoreFormat) return std::nullopt;
+    const Result<bool> is_store = has_catalog_store(*first_store);
+    if (!is_store)
+      return make_error(is_store.error().code, "store {}: {}", options.stores[0], is_store.error().message);
+    if (!*is_store) return make_error(ErrorCode::NotFound, "{} is not a delivery store", options.stores[0]);
   }
   const Result<> result = add_store(*first_store, address);
   if (!result && !options.catalog) {

@@ -26,8 +26,7 @@ struct CatalogAddress {
   CatalogReader::StoreLocations store_locations;
 };
 
-/// Returns nullopt if the options name no catalog, and their first store has its own ledger or is no store.
-Result<std::optional<CatalogAddress>> find_catalog(const ReleaseOptions& options);
+Result<CatalogAddress> find_catalog(const ReleaseOptions& options);
 
 /// An open catalog, and its stores.
 struct OpenCatalog {

@@ -5,8 +5,7 @@
 
 #include "base/crypto/secure_random.hpp"
 #include "daemon/runtime/log.hpp"
-#include "ground/ledger/store_backends/open_store.hpp"
-#include "ground/ledger/store_backends/s3_backend.hpp"
+#include "ground/s3/s3_settings.hpp"
 
 namespace crossflow {
 namespace {
@@ -40,7 +39,7 @@ std::string get_catalog_pointer(const std::string& catalog, const std::string& s
 
 /// An SQLite file may lie in the state directory of a store that is yet to be created.
 Result<> create_database(const NodeConfiguration& configuration, const CatalogSettings& settings) {
-  const std::string& catalog = configuration.store.catalog.value();
+  const std::string& catalog = configuration.store.catalog;
   for (const CatalogLocation& location : settings.locations) {
     if (get_parent_path(catalog) != fmt::format("{}/{}", location.store->get_location(), kStoreStateDirectory))
       continue;
@@ -52,7 +51,7 @@ Result<> create_database(const NodeConfiguration& configuration, const CatalogSe
 
 Result<CatalogSettings> configure_catalog(const NodeConfiguration& configuration,
                                           DeliveryStoreSettings store_settings) {
-  const std::string& catalog = configuration.store.catalog.value();
+  const std::string& catalog = configuration.store.catalog;
   if (const std::size_t count = configuration.store.locations.size(); count > kMaxStoreCount)
     return make_error(ErrorCode::InvalidArgument, "store.locations has {} entries, expected at most {}", count,
                       kMaxStoreCount);
@@ -73,17 +72,8 @@ Result<CatalogSettings> configure_catalog(const NodeConfiguration& configuration
 Result<GroundStores> configure_stores(const NodeConfiguration& configuration) {
   GroundStores stores{.settings = {.seed = draw_secure_seed()}};
   if (configuration.store.lease_duration) stores.settings.lease_duration = *configuration.store.lease_duration;
-  if (configuration.store.catalog) {
-    ASSIGN_OR_RETURN(stores.catalog, configure_catalog(configuration, stores.settings));
-    for (const std::string& location : configuration.store.locations) stores.locations.push_back({location});
-    return stores;
-  }
-  for (const std::string& location : configuration.store.locations) {
-    RETURN_IF_ERROR(open_store_backend(location, {.is_read_only = true}));
-    stores.locations.push_back({location, std::bind_front(open_store_backend, location),
-                                std::bind_front(authorize_creation, std::cref(configuration), location),
-                                location.starts_with(kS3Scheme)});
-  }
+  ASSIGN_OR_RETURN(stores.catalog, configure_catalog(configuration, stores.settings));
+  for (const std::string& location : configuration.store.locations) stores.locations.push_back({location});
   return stores;
 }
 

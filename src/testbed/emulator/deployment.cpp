@@ -101,11 +101,12 @@ Result<> assign_store_locations(Deployment& deployment, const EmulationOptions& 
       deployment.store_locations.push_back(deployment.scenario.stores.size() == 1 ? directory : directory / store.name);
   }
   deployment.catalog = options.catalog;
-  if (options.catalog == "sqlite" && !deployment.has_s3_store) {
-    deployment.catalog = fmt::format("{}/{}/catalog.db", deployment.store_locations.front(), kStoreStateDirectory);
-  } else if (!options.catalog.empty() && !is_postgres_uri(options.catalog)) {
-    return make_error(ErrorCode::InvalidArgument,
-                      "--catalog must be a postgresql:// URI, or sqlite for a directory store");
+  if (!options.catalog.empty() && !is_postgres_uri(options.catalog))
+    return make_error(ErrorCode::InvalidArgument, "--catalog must be a postgresql:// URI");
+  if (options.catalog.empty() && deployment.has_s3_store) {
+    if (options.hosts.is_distributed())
+      return make_error(ErrorCode::InvalidArgument, "several hosts with an s3:// store need --catalog");
+    deployment.catalog = deployment.output_directory / "catalog.sqlite";
   }
   return SpeedLimiter::check_limits(deployment);
 }

@@ -22,7 +22,7 @@ struct Deployment {
   const Scenario& scenario;
   std::filesystem::path output_directory;  ///< Absolute.
   std::vector<std::string> store_locations;
-  std::string catalog;  ///< The value of store.catalog, or empty.
+  std::string catalog;  ///< The value of store.catalog, or empty for the default.
   bool has_s3_store = false;
   std::vector<std::string> addresses;  ///< The UDP address of each node.
   std::vector<NodeIndex> local_nodes;  ///< Those of this host, in ascending order.

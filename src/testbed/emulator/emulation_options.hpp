@@ -28,7 +28,7 @@ struct EmulationOptions {
   HostOptions hosts;
   /// Directories, or s3:// URLs, under each of which the run creates a store. Empty selects the output directory.
   std::vector<std::string> store_locations;
-  std::string catalog;                        ///< A PostgreSQL URI, "sqlite", or empty for stores without a catalog.
+  std::string catalog;                        ///< A PostgreSQL URI, or empty for SQLite.
   std::string node_executable;                ///< Empty selects the launcher's own.
   std::vector<std::string> sampled_programs;  ///< Process names whose CPU time is reported beside that of the nodes.
   double warm_up_s = kWarmUpSeconds;

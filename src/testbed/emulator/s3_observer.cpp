@@ -3,7 +3,6 @@
 #include <set>
 
 #include "ground/catalog/catalog_store.hpp"
-#include "ground/ledger/store_backends/open_store.hpp"
 #include "ground/s3/s3_client.hpp"
 #include "ground/store/delivery_store.hpp"
 #include "testbed/emulator/store_observer.hpp"
@@ -84,16 +83,12 @@ class S3Observer final : public StoreObserver {
   Result<> open_store() {
     const std::lock_guard lock(open_mutex_);
     if (store_) return {};
-    if (const std::string& catalog = context_.deployment.catalog; !catalog.empty()) {
-      CatalogSettings settings;
-      ASSIGN_OR_RETURN(settings.database, open_database(catalog, DatabaseAccess::Read));
-      for (const std::string& location : context_.deployment.store_locations) {
-        ASSIGN_OR_RETURN(settings.locations.emplace_back().store, open_blob_store(location, {}));
-      }
-      store_ = std::make_unique<CatalogStore>(std::move(settings), DeliveryStoreSettings(), NodeId{0});
-      return {};
+    CatalogSettings settings;
+    ASSIGN_OR_RETURN(settings.database, open_database(context_.deployment.catalog, DatabaseAccess::Read));
+    for (const std::string& location : context_.deployment.store_locations) {
+      ASSIGN_OR_RETURN(settings.locations.emplace_back().store, open_blob_store(location, {}));
     }
-    ASSIGN_OR_RETURN(store_, open_delivery_store(context_.deployment.store_locations, {.is_read_only = true}));
+    store_ = std::make_unique<CatalogStore>(std::move(settings), DeliveryStoreSettings(), NodeId{0});
     return {};
   }
 
@@ -112,9 +107,9 @@ class S3Observer final : public StoreObserver {
   /// Returns nullopt if the file has no released object.
   Result<std::optional<LedgerRecord>> record_release(const FileKey& key) {
     RETURN_IF_ERROR(open_store());
-    auto lock = context_.deployment.catalog.empty() ? std::unique_lock<std::mutex>() : std::unique_lock(catalog_mutex_);
+    std::unique_lock lock(catalog_mutex_);
     ASSIGN_OR_RETURN(std::optional<LedgerRecord> record, store_->read_record(key));
-    lock = {};
+    lock.unlock();
     if (!record || !record->release) return std::nullopt;
     const Result<std::unique_ptr<File>> file = store_->open_release(*record);
     if (!file && file.error().code == ErrorCode::NotFound) return std::nullopt;

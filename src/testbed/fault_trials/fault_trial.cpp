@@ -90,10 +90,9 @@ std::string format_final_state(Simulation& simulation, const RunRecord& record) 
 
 }  // namespace
 
-TrialResult run_fault_trial(std::uint64_t seed, bool has_catalog) {
+TrialResult run_fault_trial(std::uint64_t seed) {
   Scenario scenario = make_random_scenario(seed);
   RandomSetup random_setup = make_random_setup(scenario);
-  random_setup.setup.has_catalog = has_catalog;
   const std::vector<OperatorErrorSetup> operator_errors = draw_operator_errors(scenario, random_setup.setup);
   TrialResult result{.log = format_random_setup(scenario, random_setup)};
   Simulation simulation(scenario, std::move(random_setup.setup));
@@ -114,14 +113,11 @@ TrialResult run_fault_trial(std::uint64_t seed, bool has_catalog) {
   count_recovery_paths(record, result.counts);
   result.recovery_s = simulation.get_time_s() - scenario.duration_s;
   result.log += format_final_state(simulation, record);
-  if (has_catalog) return result;  // The two other trials use no catalog.
   run_delivery_trial(seed, result);
   run_command_trial(seed, result);
   return result;
 }
 
-std::string format_reproduction(std::uint64_t seed, bool has_catalog) {
-  return format_reproduction(has_catalog ? "simulate-faults --catalog" : "simulate-faults", seed);
-}
+std::string format_reproduction(std::uint64_t seed) { return format_reproduction("simulate-faults", seed); }
 
 }  // namespace crossflow

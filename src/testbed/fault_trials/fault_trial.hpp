@@ -15,9 +15,9 @@ struct TrialResult {
 };
 
 /// Thread-safe. The result depends only on the arguments.
-TrialResult run_fault_trial(std::uint64_t seed, bool has_catalog = false);
+TrialResult run_fault_trial(std::uint64_t seed);
 
 /// Returns the line that reports a failure of `seed`, with the command that reproduces it.
-std::string format_reproduction(std::uint64_t seed, bool has_catalog = false);
+std::string format_reproduction(std::uint64_t seed);
 
 }  // namespace crossflow

@@ -17,7 +17,7 @@ class OperatorErrorGenerator {
     if (scenario_.spool_bytes < Scenario().spool_bytes || !random_.draw_event(kOperatorErrorProbability)) return {};
     if (random_.draw_event(0.8)) add_spool_operator_error(draw_kind(SpoolEmpty, StateWrong));
     if (random_.draw_event(0.7)) add_operator_error(draw_kind(StoreEmpty, StoreRecordDeleted), draw_node());
-    if (setup_.has_catalog) add_catalog_errors();
+    add_catalog_errors();
     for (const OperatorErrorKind kind : {StagingDeleted, StagingDamaged, StateDamaged, StateDamaged}) {
       if (random_.draw_event(0.25)) add_operator_error(kind, draw_node());
     }

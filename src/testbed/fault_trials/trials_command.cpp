@@ -51,8 +51,8 @@ class TrialTotals {
   std::size_t failure_count_ = 0;
 };
 
-void print_failure(std::uint64_t seed, bool has_catalog, std::span<const Violation> violations) {
-  fmt::print("{}", format_reproduction(seed, has_catalog));
+void print_failure(std::uint64_t seed, std::span<const Violation> violations) {
+  fmt::print("{}", format_reproduction(seed));
   for (const Violation& violation : violations.first(std::min(violations.size(), kMaxPrintedViolations))) {
     const bool is_liveness = violation.promise == Promise::Drain;
     fmt::print("  {}: {}\n", is_liveness ? "liveness" : fmt::format("promise {}", static_cast<int>(violation.promise)),
@@ -63,17 +63,17 @@ void print_failure(std::uint64_t seed, bool has_catalog, std::span<const Violati
 
 }  // namespace
 
-bool run_fault_trials(const TrialsOptions& options, bool has_catalog) {
+bool run_fault_trials(const TrialsOptions& options) {
   std::mutex mutex;
   TrialTotals totals;
   run_trials(options.thread_count, options.seed_count, [&](std::size_t index) {
     const std::uint64_t seed = options.first_seed + index;
-    set_crash_message(format_reproduction(seed, has_catalog));
-    const TrialResult result = run_fault_trial(seed, has_catalog);
+    set_crash_message(format_reproduction(seed));
+    const TrialResult result = run_fault_trial(seed);
     const std::lock_guard lock(mutex);
     totals.add_result(seed, result);
     if (options.is_verbose) fmt::print("{}\n", result.log);
-    if (!result.violations.empty()) print_failure(seed, has_catalog, result.violations);
+    if (!result.violations.empty()) print_failure(seed, result.violations);
   });
   totals.print_totals();
   return totals.has_passed();

@@ -7,6 +7,6 @@ namespace crossflow {
 
 /// Prints each failure with the command that reproduces it, then how often each fault took effect. Returns whether
 /// every trial passed.
-bool run_fault_trials(const TrialsOptions& options, bool has_catalog);
+bool run_fault_trials(const TrialsOptions& options);
 
 }  // namespace crossflow

@@ -54,7 +54,6 @@ Result<bool> simulate_scenario(const SimulateOptions& options) {
   // Scaled rates would select a longer interval, which delays every hop of a control message and lowers the shares.
   if (scenario.scale < 1 && !protocol.poll_interval) protocol.poll_interval = NodeSettings{}.poll_interval;
   SimulationSetup setup = make_simulation_setup(scenario, protocol, options.has_payload);
-  setup.has_catalog = options.has_catalog;
   setup.thread_count = options.thread_count.value_or(select_thread_count(scenario));
   setup.description.figures.emplace_back("thread_count", std::uint64_t{setup.thread_count});
 

@@ -10,7 +10,6 @@ struct SimulateOptions {
   /// False saves the CPU time and memory of file bytes, hashes and ciphers, but contents are then not verified. Use it
   /// for large fleets and for tuning (journal/simulator.md).
   bool has_payload = true;
-  bool has_catalog = false;
   std::optional<std::size_t> thread_count;  ///< nullopt selects a count from the fleet size and the cores.
 };
 

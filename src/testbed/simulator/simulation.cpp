@@ -64,7 +64,7 @@ Simulation::Simulation(const Scenario& scenario, SimulationSetup setup)
       now_(to_virtual_time(-kWarmUpSeconds) - poll_interval_),
       recorder_(scenario),
       store_disk_(scenario.seed),
-      catalog_(setup.has_catalog ? std::make_unique<SimulatedCatalog>() : nullptr),
+      catalog_(std::make_unique<SimulatedCatalog>()),
       store_speeds_(scenario.stores.size()),
       limit_transitions_s_(scenario.list_limit_transitions()),
       environment_{.scenario = scenario,

@@ -13,7 +13,6 @@ struct SimulationSetup {
   std::vector<HostSettings> hosts;  ///< Indexed by NodeIndex.
   std::vector<SimulatedFault> faults;
   std::size_t store_count = 1;  ///< At least the scenario's. The stores are directories of one disk.
-  bool has_catalog = false;
   std::size_t thread_count = 1;
   /// Recovers a copy of a satellite's spool after every step that changed its disk, which finds a loss in the step that
   /// causes it. Off by default, because the cost of each step then grows with the spool; the spools are still audited
@@ -44,7 +43,6 @@ class Simulation {
   [[nodiscard]] const std::set<RowIndex>& get_unfinished_rows() const { return sources_.get_unfinished_rows(); }
   [[nodiscard]] FaultCounts get_fault_counts() const { return injector_.get_counts(); }
   SimulatedDisk& get_store_disk() { return store_disk_; }
-  /// Returns null for a fleet without a catalog.
   SimulatedCatalog* get_catalog() { return catalog_.get(); }
   std::deque<SimulatedHost>& get_hosts() { return constellation_.get_hosts(); }
   StoreAuditor& get_store_auditor() { return store_; }

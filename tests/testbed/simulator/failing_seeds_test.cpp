@@ -12,7 +12,7 @@ TEST(FailingSeedTest, StagedFileWithAFlippedBitIsNotReleased) {
 }
 
 TEST(FailingSeedTest, FailedDuplicateWriteLeavesTheReleaseDurable) {
-  EXPECT_TRUE(run_fault_trial(2113288, /*has_catalog=*/true).violations.empty());
+  EXPECT_TRUE(run_fault_trial(2113288).violations.empty());
 }
 
 TEST(FailingSeedTest, QueuedFilesLeaveAfterTheLastFault) { EXPECT_TRUE(run_fault_trial(421116).violations.empty()); }

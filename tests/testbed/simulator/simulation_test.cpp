@@ -132,7 +132,6 @@ TEST(AuditorTest, ReportsAnAcknowledgementFromAStoreDiskThatIgnoresSyncs) {
 }
 
 TEST(FaultTrialTest, SeedReproducesTheTrial) {
-  EXPECT_EQ(run_fault_trial(7, /*has_catalog=*/true).log, run_fault_trial(7, /*has_catalog=*/true).log);
   const TrialResult expected = run_fault_trial(7);
   EXPECT_NE(run_fault_trial(8).log, expected.log);
   const TrialResult repeated = run_fault_trial(7);
@@ -140,13 +139,12 @@ TEST(FaultTrialTest, SeedReproducesTheTrial) {
   EXPECT_EQ(repeated.counts, expected.counts);
 }
 
-void check_fixed_seeds(bool has_catalog) {
+TEST(FaultTrialTest, FixedSeedsPassAndEveryFaultTakesEffect) {
   FaultCounts totals;
   FaultCounts operator_error_totals;
   for (std::uint64_t seed = 1; seed <= 300; ++seed) {
-    const TrialResult result = run_fault_trial(seed, has_catalog);
-    EXPECT_TRUE(result.violations.empty())
-        << format_reproduction(seed, has_catalog) << result.violations.front().message;
+    const TrialResult result = run_fault_trial(seed);
+    EXPECT_TRUE(result.violations.empty()) << format_reproduction(seed) << result.violations.front().message;
     for (const auto& [name, count] : result.counts) totals[name] += count;
     for (const auto& [name, count] : result.operator_error_counts) operator_error_totals[name] += count;
   }
@@ -155,9 +153,6 @@ void check_fixed_seeds(bool has_catalog) {
   EXPECT_FALSE(operator_error_totals.empty());
   for (const auto& [name, count] : operator_error_totals) EXPECT_GE(count, 3U) << name;
 }
-
-TEST(FaultTrialTest, FixedSeedsPassAndEveryFaultTakesEffect) { check_fixed_seeds(/*has_catalog=*/false); }
-TEST(FaultTrialTest, FixedSeedsPassWithACatalog) { check_fixed_seeds(/*has_catalog=*/true); }
 
 }  // namespace
 }  // namespace crossflow

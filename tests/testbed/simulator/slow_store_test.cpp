@@ -1,4 +1,4 @@
-// Whole fleets with one slow store of three. The parameter tells whether the fleet has a catalog.
+// Whole fleets with one slow store of three.
 #include "node/common/node.hpp"
 #include "tests/testbed/simulator/test_scenario.hpp"
 
@@ -9,7 +9,7 @@ constexpr std::size_t kLargeFileCount = 6;
 constexpr std::size_t kGroundNodeCount = 4;
 
 /// The downlink needs 19 s for six large files, and the slow store 32 s for each. Small files arrive throughout.
-class SlowStoreFleetTest : public testing::TestWithParam<bool> {
+class SlowStoreFleetTest : public testing::Test {
  protected:
   SlowStoreFleetTest() {
     scenario_.duration_s = 30;
@@ -23,7 +23,6 @@ class SlowStoreFleetTest : public testing::TestWithParam<bool> {
   [[nodiscard]] SimulationSetup make_setup() const {
     SimulationSetup setup = make_simulation_setup(scenario_, {}, /*has_payload=*/false);
     setup.description.checks_fairness = false;
-    setup.has_catalog = GetParam();
     for (HostSettings& host : setup.hosts) {
       host.node.min_segment_bytes = host.node.express_file_bytes = 128 << 10;
       host.node.striped_file_bytes = 1'000'000;
@@ -35,9 +34,7 @@ class SlowStoreFleetTest : public testing::TestWithParam<bool> {
   TestScenario scenario_{1, 1, kGroundNodeCount};
 };
 
-INSTANTIATE_TEST_SUITE_P(, SlowStoreFleetTest, testing::Bool());
-
-TEST_P(SlowStoreFleetTest, DownlinkStaysBusyAndSmallFilesAreAcknowledgedAtOnce) {
+TEST_F(SlowStoreFleetTest, DownlinkStaysBusyAndSmallFilesAreAcknowledgedAtOnce) {
   Simulation simulation(scenario_, make_setup());
   simulation.run_until(28);
   std::set<std::string> fault_components;
@@ -69,7 +66,6 @@ TEST(StalledStoreTest, FilesMoveToAnotherStoreAndLaterOnesAvoidIt) {
     for (int index = 0; index < 15; ++index) scenario.add_file(0, 8'000'000, /*start_s=*/2 * index);
     SimulationSetup setup = make_simulation_setup(scenario);
     setup.description.checks_fairness = false;
-    setup.has_catalog = true;
     for (HostSettings& host : setup.hosts) {
       host.node.min_segment_bytes = host.node.express_file_bytes = 128 << 10;
       host.node.striped_file_bytes = striped_file_bytes;

@@ -1,4 +1,4 @@
-#include "ground/releases/hang_monitor.hpp"
+#include "ground/delivery/hang_monitor.hpp"
 
 #include <sys/syscall.h>
 

@@ -1,5 +1,5 @@
 // POSIX ACLs leave every file to the ground node's user, who therefore need not join the groups of tenants.
-#include "ground/releases/store_access.hpp"
+#include "ground/delivery/store_access.hpp"
 
 #include <acl/libacl.h>
 #include <fcntl.h>
@@ -8,21 +8,16 @@
 #include <filesystem>
 #include <nlohmann/json.hpp>
 #include <ranges>
-#include <thread>
 
 #include "base/core/field_parser.hpp"
 #include "base/core/posix.hpp"
-#include "ground/ledger/release_protocol/release_log.hpp"
-#include "ground/ledger/store_backends/publication_area.hpp"
-#include "ground/ledger/store_backends/s3_backend.hpp"
+#include "ground/s3/s3_settings.hpp"
+#include "ground/store/store_backend.hpp"
 
 namespace crossflow {
 namespace {
 
 using Json = nlohmann::ordered_json;
-
-/// A workspace that is still unclaimed after this time belongs to a node that has crashed or is paused.
-constexpr Duration kClaimTimeout = 10s;
 
 /// As in an ACL entry. A null member leaves that ACL unchanged.
 struct Permissions {
@@ -96,26 +91,6 @@ class DirectoryGrant {
   /// Covers the files that a ground node has already written below `path`.
   Result<> grant_contents(const std::string& path) const { return grant_children(root_ + "/" + path, path, 0); }
 
-  /// Covers the files between staging and their tenant. Call it after the staged ones, and before the tenant's.
-  Result<> grant_workspaces(const std::string& tenant) const {
-    const std::string area = fmt::format("{}/{}/{}", kStoreStateDirectory, kPublicationArea, tenant);
-    FileSystem& file_system = get_posix_file_system();
-    const auto names = file_system.list_directory(root_ + "/" + area);
-    if (!names) return ignore_error(ErrorCode::NotFound, tl::make_unexpected(names.error()));
-    PublicationArea publications(file_system, root_, /*seed=*/0);
-    const TimePoint deadline = TimePoint::clock::now() + kClaimTimeout;
-    for (const std::string& name : *names) {
-      const std::string path = fmt::format("{}/{}", area, name);
-      const std::string workspace = fmt::format("{}/{}", root_, path);
-      // Until the claim, its node may still apply the permissions that the staged file had before.
-      while (publications.has_claim(workspace) == false && file_system.has_path(workspace) == true &&
-             TimePoint::clock::now() < deadline)
-        std::this_thread::sleep_for(10ms);
-      RETURN_IF_ERROR(grant_contents(path));
-    }
-    return {};
-  }
-
  private:
   /// Returns whether the open file with `status` still has the path `name` among the store's state, where no tenant can
   /// have linked it.
@@ -177,7 +152,7 @@ void warn_about_ancestors(const std::string& location) {
 /// On the store's previous host, the ID `group` may have belonged to another tenant.
 Result<> revoke_foreign_access(const std::string& location, const std::string& tenant, gid_t group) {
   std::vector<std::string> directories{location};
-  for (const std::string_view area : {kStagingArea, kPublicationArea, kLedgerArea, kLogArea, kLogChainArea})
+  for (const std::string_view area : {kStagingArea, kPublicationArea})
     directories.push_back(fmt::format("{}/{}/{}", location, kStoreStateDirectory, area));
   for (const std::string& directory : directories) {
     const auto names = get_posix_file_system().list_directory(directory);
@@ -190,27 +165,6 @@ Result<> revoke_foreign_access(const std::string& location, const std::string& t
       if (!remove_group_entries(path, group, /*is_directory=*/true))
         return make_errno_error(ErrorCode::Io, "cannot set the ACL of {}", path);
     }
-  }
-  return {};
-}
-
-/// For a store that has its own ledger.
-Result<> grant_ledger_access(const std::string& location, const std::string& tenant, gid_t group,
-                             const DirectoryGrant& grant, const DirectoryGrant& tenant_grant) {
-  const std::string state(kStoreStateDirectory);
-  const std::string ledger = fmt::format("{}/ledger/{}", state, tenant);
-  RETURN_IF_ERROR(grant.grant_directory(state + "/ledger", {"--x"}));
-  RETURN_IF_ERROR(tenant_grant.grant_directory(ledger, {"r-x"}));
-  for (const std::string_view area : {kLogArea, kLogChainArea}) {
-    RETURN_IF_ERROR(grant.grant_directory(fmt::format("{}/{}", state, area), {"--x"}));
-    RETURN_IF_ERROR(tenant_grant.grant_directory(fmt::format("{}/{}/{}", state, area, tenant), {"r-x"}));
-  }
-  // New records are readable by whoever can enter their directory, but those of format 1 are not.
-  ASSIGN_OR_RETURN(auto paths, get_posix_file_system().list_directory(location + "/" + ledger));
-  for (std::string& path : paths) path = fmt::format("{}/{}/{}", location, ledger, path);
-  for (const std::string& path : paths) {
-    if (!set_group_entry(path, ACL_TYPE_ACCESS, group, "r--") && errno != ENOENT)
-      return make_errno_error(ErrorCode::Io, "cannot set the ACL of {}", path);
   }
   return {};
 }
@@ -231,22 +185,17 @@ Result<> grant_directory_access(const std::string& location, const std::string& 
   std::erase(stale_groups, group);
   const DirectoryGrant tenant_grant(location, owner, group, stale_groups);
   // A release inherits its ACL in staging. The tenant must not enter there, or it could redirect a node's writes.
-  std::vector areas{staging};
-  ASSIGN_OR_RETURN(const Bytes format, read_whole_file(get_posix_file_system(), format_path));
-  const bool has_catalog = as_string_view(format) == kCatalogStoreFormat;
-  if (has_catalog) areas.push_back(fmt::format("{}/{}", state, kPublicationArea));  // Small files start there.
+  const std::array areas{staging, fmt::format("{}/{}", state, kPublicationArea)};  // Small files start in the second.
   for (const std::string& area : areas) {
     RETURN_IF_ERROR(grant.grant_directory(area, {"---"}));
     RETURN_IF_ERROR(grant.grant_directory(area + "/" + tenant, {"---", "rwx"}));
     RETURN_IF_ERROR(tenant_grant.grant_contents(area + "/" + tenant));
   }
-  if (!has_catalog) RETURN_IF_ERROR(tenant_grant.grant_workspaces(tenant));
   RETURN_IF_ERROR(tenant_grant.grant_directory(tenant, {"rwx"}));
   RETURN_IF_ERROR(tenant_grant.grant_contents(tenant));
   for (const std::string& path : {std::string("."), state}) RETURN_IF_ERROR(grant.grant_directory(path, {"--x"}));
   if (!set_group_entry(format_path, ACL_TYPE_ACCESS, group, "r--"))
     return make_errno_error(ErrorCode::Io, "cannot set the ACL of {}", format_path);
-  if (!has_catalog) RETURN_IF_ERROR(grant_ledger_access(location, tenant, group, grant, tenant_grant));
   // This step is last, so that the repetition of an interrupted grant finds stale_groups again.
   for (const std::string& area : std::views::reverse(areas))
     RETURN_IF_ERROR(tenant_grant.grant_directory(area + "/" + tenant, {"---", "rwx"}));
@@ -299,8 +248,7 @@ Json make_s3_policy(std::string_view location, const std::string& tenant) {
   const auto make_pattern = [&](std::string_view area) {
     return fmt::format("{}{}/{}/*", prefix, area, escape_policy_text(tenant));
   };
-  const std::vector patterns{prefix + "format", make_pattern("ledger"), make_pattern(kLogArea),
-                             make_pattern(kLogChainArea), make_pattern("objects")};
+  const std::vector patterns{prefix + "format", make_pattern("objects")};
   std::vector<std::string> resources;
   for (const std::string& pattern : patterns) resources.push_back(fmt::format("{}/{}", bucket, pattern));
   const auto make_statement = [](const char* action, const Json& resource) {
