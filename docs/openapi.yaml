@@ -33,6 +33,10 @@ paths:
           in: query
           description: Seconds from now. Within a priority, the earliest deadline goes first.
           schema: { type: number, minimum: 0, maximum: 31536000 }
+        - name: deadline
+          in: query
+          description: Instead of `deadline_s`. At most 365 days ahead. A file whose deadline has passed is still delivered.
+          schema: { type: string, format: date-time }
         - name: descriptor
           in: query
           description: The contents are those of an attached file descriptor, and a body of one byte confirms them.

@@ -72,6 +72,13 @@ def mark_urgent(percentage: int, transfer: Row) -> list[Row]:
     return [transfer | {"priority": "urgent" if is_selected and int(transfer["size_bytes"]) <= 10**9 else ""}]
 
 
+def add_deadline(transfer: Row) -> list[Row]:
+    """Gives a twentieth of the files of 50 MB to 1 GB a deadline of 5 s, plus their time at 400 Mbit/s."""
+    size_bytes = int(transfer["size_bytes"])
+    is_selected = zlib.crc32(",".join(transfer.values()).encode()) % 20 == 0 and 5e7 <= size_bytes <= 1e9
+    return [transfer | {"deadline_s": f"{5 + size_bytes / 50e6:.1f}" if is_selected else ""}]
+
+
 def multiply_size(factor: float, transfer: Row) -> list[Row]:
     return [transfer | {"size_bytes": str(round(factor * int(transfer["size_bytes"])))}]
 
@@ -140,6 +147,7 @@ VARIANTS = {
     "small_buffers": Variant("small", settings="relay_buffer_bytes = 33_554_432\n"),
     "steady_mtu_9000": Variant("steady", settings="mtu = 9000\n"),
     "urgent": Variant("saturated", "transfers.csv", partial(mark_urgent, 2)),
+    "deadlines": Variant("small", "transfers.csv", add_deadline),
     "degraded_small_buffers": Variant("degraded", settings="relay_buffer_bytes = 8_388_608\n"),
     "fast_crosslinks": Variant("saturated", replace_row=partial(set_crosslink_rate, 10_000)),
     "huge_beside_small": Variant("saturated", edit_directory=add_competing_files),

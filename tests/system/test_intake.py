@@ -150,6 +150,16 @@ def test_reflink_needs_no_space_and_is_independent_of_its_original(fleet):
     assert fleet.get_release_path(transfer).read_bytes() == contents
 
 
+def test_a_deadline_may_be_a_time_with_any_zone(fleet):
+    source = fleet.add_node("source", "satellite")
+    source.start()
+    [transfer] = source.send_files("--deadline", "2020-03-01T14:00:00+02:00", "-", input="x")
+    assert transfer["deadline"] == "2020-03-01T12:00:00.000000Z"
+    for text, cause in ("2020-03-01T12:00:00", "with a zone"), ("2200-01-01T00:00:00Z", "365 days"), ("nan", "seconds"):
+        result = source.run_client("send", "-t", TENANT, "--deadline", text, "-", input="x", exit_code=2)
+        assert "--deadline" in result.stderr and cause in result.stderr
+
+
 def test_urgent_watch_gets_the_space_that_a_discard_frees(fleet):
     watches = [{"directory": fleet.directory / name, "priority": name} for name in ("bulk", "urgent")]
     for watch in watches:

@@ -5,6 +5,7 @@
 #include "api/common/file_reader.hpp"
 #include "api/common/node_report.hpp"
 #include "api/common/url_encoding.hpp"
+#include "base/core/timestamp.hpp"
 
 namespace crossflow {
 namespace {
@@ -28,7 +29,9 @@ std::string make_submit_target(const SubmitRequest& request) {
   if (request.file_id) add_parameter(target, "file_id", *request.file_id);
   if (!request.name.empty()) add_parameter(target, "name", request.name);
   add_parameter(target, "priority", to_string(request.priority));
-  if (request.deadline) {
+  if (request.deadline && request.is_deadline_absolute) {
+    add_parameter(target, "deadline", format_timestamp(*request.deadline));
+  } else if (request.deadline) {
     const double seconds = to_seconds(*request.deadline - WallTime::clock::now());
     add_parameter(target, "deadline_s", fmt::format("{:.3f}", std::max(seconds, 0.0)));
   }

@@ -80,6 +80,7 @@ std::string format_transfer_details(const TransferReport& report) {
                                format_bytes(status.confirmed_bytes)));
   add_line("sha256", to_hex(status.content_hash));
   add_line("accepted", format_timestamp(status.accepted_time));
+  if (status.deadline) add_line("deadline", format_timestamp(*status.deadline));
   if (status.finished_time) add_line("finished", format_timestamp(*status.finished_time));
   return text;
 }

@@ -35,10 +35,26 @@ std::string generate_file_id() {
   return to_hex(bytes);
 }
 
+Result<> set_deadline(const std::string& text, SubmitRequest& request) {
+  const WallTime now = WallTime::clock::now();
+  char* end = nullptr;
+  const double seconds = std::strtod(text.c_str(), &end);
+  request.is_deadline_absolute = text.empty() || *end != '\0';
+  if (request.is_deadline_absolute) {
+    ASSIGN_OR_RETURN(request.deadline, parse_deadline_time("--deadline, which is no number of seconds,", text, now));
+  } else if (seconds >= 0 && seconds <= kMaxDeadlineSeconds) {
+    request.deadline = now + from_seconds(seconds);
+  } else {
+    return make_error(ErrorCode::InvalidArgument, "--deadline is {}; expected 0 to {} seconds", text,
+                      kMaxDeadlineSeconds);
+  }
+  return {};
+}
+
 Result<SubmitRequest> make_common_request(const std::string& tenant, const SendOptions& options) {
   SubmitRequest request{.tenant = tenant};
   ASSIGN_OR_RETURN(request.priority, parse_priority(options.priority));
-  if (options.deadline_seconds) request.deadline = WallTime::clock::now() + from_seconds(*options.deadline_seconds);
+  if (options.deadline) RETURN_IF_ERROR(set_deadline(*options.deadline, request));
   for (const std::string& entry : options.metadata) {
     const std::size_t separator = entry.find('=');
     if (separator == 0 || separator == std::string::npos) {

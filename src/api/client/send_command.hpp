@@ -20,7 +20,7 @@ struct SendOptions {
   bool runs_command = false;      ///< `paths` is a command line, and its standard output is the file.
   bool assumes_finished = false;  ///< Applies to a pipe, and to a file whose writers the kernel does not reveal.
   std::optional<double> timeout_seconds;
-  std::optional<double> deadline_seconds;
+  std::optional<std::string> deadline;  ///< Seconds from now, or an RFC 3339 time.
   std::optional<std::size_t> job_count;
 };
 

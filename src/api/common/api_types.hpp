@@ -17,7 +17,6 @@ inline constexpr std::size_t kMaxContentReadBytes = 1 << 20;
 inline constexpr std::uint64_t kMinAttachedFileBytes = 1 << 20;
 /// Limit on the timeout of a long poll.
 inline constexpr Duration kMaxLongPollTimeout = 300s;
-inline constexpr double kMaxDeadlineSeconds = 365 * 86'400;
 /// The value of the Retry-After header.
 inline constexpr Duration kRetryDelay = 1s;
 /// A query parameter with this prefix sets one metadata key.
@@ -32,6 +31,8 @@ Result<> check_deliverable(const TransferStatus& status);
 
 /// Splits TENANT/FILE_ID, and validates neither part.
 Result<TransferKey> parse_transfer_key(const std::string& text);
+/// Accepts RFC 3339, and a time that has passed. `name` is the option or parameter for the error message.
+Result<WallTime> parse_deadline_time(std::string_view name, const std::string& text, WallTime now);
 
 struct TransferReport {
   TransferStatus status;

@@ -37,10 +37,7 @@ void add_send_command(CLI::App& app, int& exit_code) {
   command->get_option("--tenant")->required();
   command->add_option("paths", options->paths, "Files, directories, or - for standard input")->required();
   command->add_option("-p,--priority", options->priority, "bulk, normal or urgent")->capture_default_str();
-  command
-      ->add_option("--deadline", options->deadline_seconds,
-                   "Seconds from now; within a priority, the earliest goes first")
-      ->check(CLI::Range(0.0, kMaxDeadlineSeconds).description(""));
+  command->add_option("--deadline", options->deadline, "Seconds from now, or a time such as 2027-03-01T12:00:00Z");
   command->add_option("--file-id", options->file_id, "ID of a single file; repeating the command is then safe");
   command->add_option("--name", options->name, "Name of a single file on the ground");
   command->add_option("-m,--metadata", options->metadata, "KEY=VALUE for the manifest; repeatable")

@@ -58,6 +58,11 @@ Result<HttpResponse> submit_file(TransferService& service, ProtectedFiles& prote
     ASSIGN_OR_RETURN(const double seconds, get_number_parameter(request, "deadline_s", 0.0, kMaxDeadlineSeconds));
     submission.deadline = WallTime::clock::now() + from_seconds(seconds);
   }
+  if (const std::optional<std::string> time = request.find_parameter("deadline")) {
+    if (submission.deadline)
+      return make_error(ErrorCode::InvalidArgument, "deadline and deadline_s exclude each other");
+    ASSIGN_OR_RETURN(submission.deadline, parse_deadline_time("deadline", *time, WallTime::clock::now()));
+  }
   for (const auto& [name, value] : request.query) {
     if (name.starts_with(kMetadataParameterPrefix))
       submission.metadata[name.substr(kMetadataParameterPrefix.size())] = value;
@@ -194,10 +199,10 @@ void add_transfer_routes(HttpRouter& router, TransferService* service, const std
     };
     router.add_route({method, path, std::move(parameters), checked_handler, /*admits_tenants=*/true});
   };
-  add_route(
-      "POST", "/v1/transfers",
-      {"tenant", "file_id", "name", "priority", "deadline_s", "descriptor", std::string(kMetadataParameterPrefix)},
-      make_submit_handler(on_refusal));
+  add_route("POST", "/v1/transfers",
+            {"tenant", "file_id", "name", "priority", "deadline", "deadline_s", "descriptor",
+             std::string(kMetadataParameterPrefix)},
+            make_submit_handler(on_refusal));
   add_route("GET", "/v1/transfers", {"tenant", "state", "product", "after", "limit"}, list_transfers);
   add_route("GET", "/v1/transfers/{tenant}/{file_id}", {"timeout_s"}, get_transfer);
   add_route("GET", "/v1/transfers/{tenant}/{file_id}/content", {"offset", "length"}, read_content);

@@ -128,8 +128,9 @@ void FileSubmitter::start_due_attempts(NodeIndex node) {
 void FileSubmitter::start_attempt(RowIndex row, std::function<void(Attempt)> completion) {
   const auto submit_file = [&scenario = context_.scenario, row](ApiClient& client) {
     HashingReader reader(scenario, row);
-    return Attempt{row, TimePoint::clock::now(), client.submit_file(scenario.make_submit_request(row), reader),
-                   TimePoint::clock::now(), reader.finish_hash()};
+    const SubmitRequest request = scenario.make_submit_request(row, WallTime::clock::now());
+    return Attempt{row, TimePoint::clock::now(), client.submit_file(request, reader), TimePoint::clock::now(),
+                   reader.finish_hash()};
   };
   ++active_count_;
   clients_.call_node(context_.scenario.transfers[row].node, submit_file,

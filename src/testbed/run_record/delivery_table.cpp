@@ -64,6 +64,9 @@ DeliveryTotals sum_deliveries(const Scenario& scenario, std::span<const Delivery
     totals.file_bytes += transfer.size_bytes;
     totals.released_bytes += delivery.released_s ? transfer.size_bytes : 0;
     totals.refused_bytes += delivery.refusal_count > 0 ? transfer.size_bytes : 0;
+    totals.missed_deadline_count +=
+        transfer.deadline_s && delivery.accepted_s &&
+        delivery.released_s.value_or(scenario.get_end_s()) > *delivery.accepted_s + *transfer.deadline_s;
   }
   return totals;
 }

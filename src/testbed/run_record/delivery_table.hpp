@@ -31,7 +31,8 @@ struct DeliveryTotals {
   std::size_t refusal_count = 0;
   std::uint64_t file_bytes = 0;
   std::uint64_t released_bytes = 0;
-  std::uint64_t refused_bytes = 0;  ///< Of the files that were refused at least once.
+  std::uint64_t refused_bytes = 0;        ///< Of the files that were refused at least once.
+  std::size_t missed_deadline_count = 0;  ///< Accepted files whose deadline passed in the run before their release.
 };
 
 DeliveryTotals sum_deliveries(const Scenario& scenario, std::span<const Delivery> deliveries);

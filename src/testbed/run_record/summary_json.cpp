@@ -105,6 +105,7 @@ void add_figures(const RunRecord& record, Json& summary) {
   summary["file_bytes"] = totals.file_bytes;
   summary["released_bytes"] = totals.released_bytes;
   summary["refused_bytes"] = totals.refused_bytes;
+  summary["missed_deadline_count"] = totals.missed_deadline_count;
   const FleetFigures figures = compute_fleet_figures(record.observations.reports);
   summary["non_innovative_fraction"] = encode_optional(figures.non_innovative_fraction);
   summary["mean_hop_count"] = encode_optional(figures.mean_hop_count);

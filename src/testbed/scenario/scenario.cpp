@@ -62,13 +62,15 @@ FileKey Scenario::get_file_key(RowIndex row) const {
   return {transfers[row].tenant, format_file_id(get_original_row(row))};
 }
 
-SubmitRequest Scenario::make_submit_request(RowIndex row) const {
+SubmitRequest Scenario::make_submit_request(RowIndex row, WallTime now) const {
   const FileKey key = get_file_key(row);
+  const std::optional<double> deadline_s = transfers[row].deadline_s;
   return {.tenant = key.tenant,
           .file_id = key.file_id,
           .name = key.file_id + ".bin",
           .priority = transfers[row].priority,
-          .size = transfers[row].size_bytes};
+          .size = transfers[row].size_bytes,
+          .deadline = deadline_s ? std::optional(now + from_seconds(*deadline_s)) : std::nullopt};
 }
 
 std::optional<RowIndex> Scenario::find_row(std::string_view tenant, std::string_view file_id) const {

@@ -73,6 +73,7 @@ struct ScenarioTransfer {
   ByteCount size_bytes = 0;
   Priority priority = Priority::Normal;
   std::optional<RowIndex> duplicate_of;  ///< An earlier row that is no duplicate, with the same node, tenant and size.
+  std::optional<double> deadline_s;      ///< From the submission that is accepted.
 };
 
 /// `Slow` is never the action of a ScenarioFault; its rows become SlowFaults.
@@ -162,8 +163,8 @@ struct Scenario {
   /// Returns the row that defines the file of `row`.
   [[nodiscard]] RowIndex get_original_row(RowIndex row) const { return transfers[row].duplicate_of.value_or(row); }
   [[nodiscard]] FileKey get_file_key(RowIndex row) const;
-  /// Returns what a client submits for `row`. Every optional member is set.
-  [[nodiscard]] SubmitRequest make_submit_request(RowIndex row) const;
+  /// Returns what a client submits for `row` at `now`. Its file ID and size are set.
+  [[nodiscard]] SubmitRequest make_submit_request(RowIndex row, WallTime now = {}) const;
   /// The inverse of get_file_key(); returns the original row.
   [[nodiscard]] std::optional<RowIndex> find_row(std::string_view tenant, std::string_view file_id) const;
 };

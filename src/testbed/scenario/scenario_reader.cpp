@@ -67,7 +67,7 @@ class ScenarioReader {
     RETURN_IF_ERROR(
         read_rows("tenants.csv", {{"tenant"}, {"weight", "min_rate_mbps", "domain"}}, &ScenarioReader::read_tenant));
     RETURN_IF_ERROR(read_rows("transfers.csv",
-                              {{"start_s", "node", "tenant", "size_bytes"}, {"priority", "duplicate_of"}},
+                              {{"start_s", "node", "tenant", "size_bytes"}, {"priority", "duplicate_of", "deadline_s"}},
                               &ScenarioReader::read_transfer));
     if (has_file("backhauls.csv")) {
       RETURN_IF_ERROR(read_rows(
@@ -283,7 +283,8 @@ class ScenarioReader {
                               .node = get_node(row, "node"),
                               .tenant = std::string(row.get_text("tenant")),
                               .size_bytes = scale_size(row.get_integer("size_bytes", 0, kMaxSizeBytes).value_or(0)),
-                              .priority = row.get_parsed("priority", parse_priority).value_or(Priority::Normal)};
+                              .priority = row.get_parsed("priority", parse_priority).value_or(Priority::Normal),
+                              .deadline_s = row.get_number("deadline_s", 0, kMaxDeadlineSeconds)};
     if (scenario_.nodes[transfer.node].role != Role::Satellite) row.reject_cell("node", "expected a satellite");
     if (!scenario_.policy.contains(transfer.tenant)) {
       row.reject_cell("tenant", fmt::format(R"(tenant "{:.80}" is not in tenants.csv)", transfer.tenant));

@@ -89,10 +89,10 @@ std::string format_tenants(const Scenario& scenario) {
 }
 
 std::string format_transfers(const Scenario& scenario) {
-  CsvWriter table{"start_s", "node", "tenant", "size_bytes", "priority", "duplicate_of"};
+  CsvWriter table{"start_s", "node", "tenant", "size_bytes", "priority", "duplicate_of", "deadline_s"};
   for (const ScenarioTransfer& transfer : scenario.transfers) {
     table.add_row(transfer.start_s, scenario.nodes[transfer.node].name, transfer.tenant, transfer.size_bytes,
-                  to_string(transfer.priority), transfer.duplicate_of);
+                  to_string(transfer.priority), transfer.duplicate_of, transfer.deadline_s);
   }
   return table.get_text();
 }

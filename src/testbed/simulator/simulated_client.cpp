@@ -123,8 +123,8 @@ Result<std::optional<AcceptedFile>> SimulatedClient::copy_segments(RunningUpload
   const RowIndex row = submissions_[running.submission_index].row;
   if (!running.upload) {
     ASSIGN_OR_RETURN(FileUpload started,
-                     node_->get_intake().start_upload(scenario_.make_submit_request(row), running.reader,
-                                                      running.start_time, /*may_use_threads=*/false));
+                     node_->get_intake().start_upload(scenario_.make_submit_request(row, running.start_time),
+                                                      running.reader, running.start_time, /*may_use_threads=*/false));
     running.upload.emplace(std::move(started));
   }
   FileUpload& upload = *running.upload;

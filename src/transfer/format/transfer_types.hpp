@@ -20,8 +20,9 @@ inline constexpr std::uint64_t kMaxFileBytes = std::uint64_t{1} << 40;
 inline constexpr std::uint64_t kDefaultSegmentBytes = 8 << 20;
 /// Limit on the total size of the keys and values of one file's metadata.
 inline constexpr std::size_t kMaxMetadataBytes = 4096;
+inline constexpr double kMaxDeadlineSeconds = 365 * 86'400;
 
-/// Orders the files of one tenant on one satellite. It never changes a tenant's share.
+/// Orders the files of one tenant. It never changes a tenant's share.
 enum class Priority : std::uint8_t { Bulk, Normal, Urgent };
 
 enum class TransferState : std::uint8_t {
@@ -58,6 +59,7 @@ struct SubmitRequest {
   FileMetadata metadata;
   std::optional<WallTime> deadline;  ///< Orders the files of one priority. A late file is still delivered.
   WatchOrigin origin;
+  bool is_deadline_absolute = false;  ///< Otherwise a client sends the remaining time, so the clocks may differ.
 };
 
 struct TransferStatus {
