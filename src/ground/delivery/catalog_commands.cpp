@@ -18,7 +18,7 @@ namespace {
 constexpr Duration kIdleInterval = 100ms;
 constexpr Duration kStartRetryInterval = 1s;
 
-/// At 30 ms a request, 1,000 files a second keep 200 threads waiting. A directory needs them only to share syncs.
+/// At 30 ms a request, 1,000 files a second keep 300 threads waiting. A directory needs them only to share syncs.
 std::size_t select_thread_count(const ReleaseOptions& options, const CatalogReader& reader) {
   constexpr rlim_t kDescriptorsPerThread = 16;  // With those of the lanes for larger files and retries.
   rlimit limit{};
@@ -29,7 +29,7 @@ std::size_t select_thread_count(const ReleaseOptions& options, const CatalogRead
   const bool has_bucket =
       options.destination.value_or("").starts_with(kS3Scheme) ||
       std::ranges::any_of(locations, [](const auto& entry) { return entry.second.starts_with(kS3Scheme); });
-  return std::clamp<rlim_t>(limit.rlim_cur / kDescriptorsPerThread / locations.size(), 1, has_bucket ? 256 : 32);
+  return std::clamp<rlim_t>(limit.rlim_cur / kDescriptorsPerThread / locations.size(), 1, has_bucket ? 384 : 32);
 }
 
 Result<SchedulerSettings> make_settings(const ReleaseOptions& options, DeliveryReporter& reporter) {

@@ -9,9 +9,10 @@ namespace {
 constexpr Duration kPollInterval = 100ms;
 /// A further pass over new files finds those that another process has left.
 constexpr Duration kNewPassInterval = 10s;
-constexpr std::size_t kPageRowCount = 256;
+constexpr Duration kCleanupInterval = 1h;
+constexpr std::size_t kPageRowCount = 512;
 /// The limits for each size class, which bound the memory at about 1 GiB for one store.
-constexpr std::size_t kMaxJobCounts[] = {256, 16, 3, 2};
+constexpr std::size_t kMaxJobCounts[] = {384, 16, 3, 2};
 constexpr std::size_t kMaxOtherJobCount = 32;
 
 }  // namespace
@@ -66,6 +67,10 @@ Result<> DeliveryScheduler::poll_catalog(TimePoint now) {
   reader_.reset();
   ASSIGN_OR_RETURN(reader_, catalog_.start_query());
   add_lanes(*reader_);
+  if (targets_.destination != nullptr && now >= cleanup_time_) {
+    cleanup_time_ = now + kCleanupInterval;
+    std::ignore = files_.discard_stale_copies(*reader_);  // A delivery reports the errors of the destination.
+  }
   ASSIGN_OR_RETURN(has_unqueued_releases_, settings_.follows_log ? table_.enqueue_releases(*reader_) : false);
   has_new_work_ |= has_unqueued_releases_;
   for (auto& [key, lane] : lanes_) {
@@ -262,10 +267,11 @@ Result<> DeliveryScheduler::deliver_named_file(const std::string& file_id, bool 
     ASSIGN_OR_RETURN(delivery, table_.enqueue_file(reader, file_id));
   }
   if (needs_restart || should_repeat) {
-    RETURN_IF_ERROR(files_.discard_copy(delivery->copy));
+    const DeliveryCopy copy = delivery->copy;
     ASSIGN_OR_RETURN(const bool is_restarted, table_.restart_delivery(*delivery, should_repeat));
     if (!is_restarted)
       return make_error(ErrorCode::Unavailable, "another process is delivering {}; repeat the command", file_id);
+    RETURN_IF_ERROR(files_.discard_copy(copy));
   }
   if (const Result<bool> result = deliver_file(*delivery); !result)
     settings_.report_failure("", file_id, result.error());

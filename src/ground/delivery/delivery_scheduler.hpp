@@ -90,6 +90,7 @@ class DeliveryScheduler {
   FileDelivery files_;
   std::optional<CatalogReader> reader_;  // nullopt after an error.
   TimePoint poll_time_ = TimePoint::min();
+  TimePoint cleanup_time_ = TimePoint::min();
   Result<> poll_result_;
   std::atomic<bool> has_delivered_member_ = false;  // Of a product, since the last step.
   bool has_unqueued_releases_ = false;

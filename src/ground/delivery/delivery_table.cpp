@@ -27,6 +27,12 @@ std::string make_insertion(std::string_view condition) {
       format_size_class("files.size"), condition);
 }
 
+Result<std::optional<DeliveryRow>> read_delivery(const CatalogReader& reader, Statement query) {
+  ASSIGN_OR_RETURN(const auto rows, reader.read_rows(std::move(query)));
+  if (rows.empty()) return std::nullopt;
+  return DeliveryTable::parse_delivery(reader, rows[0]);
+}
+
 Result<Backlog> read_backlog(const CatalogReader& reader, const std::string& tenant, WallTime now) {
   // The queues and the rest of the log. Before the first release, the start time alone selects that rest.
   ASSIGN_OR_RETURN(
@@ -135,9 +141,11 @@ Result<bool> DeliveryTable::enqueue_releases(const CatalogReader& reader) {
 
 Result<std::optional<DeliveryRow>> DeliveryTable::find_delivery(const CatalogReader& reader,
                                                                 const std::string& file_id) const {
-  ASSIGN_OR_RETURN(const auto rows, reader.read_rows({make_query(kFileCondition), {tenant_, file_id}}));
-  if (rows.empty()) return std::nullopt;
-  return parse_delivery(reader, rows[0]);
+  return read_delivery(reader, {make_query(kFileCondition), {tenant_, file_id}});
+}
+
+Result<std::optional<DeliveryRow>> DeliveryTable::find_delivery(const CatalogReader& reader, std::int64_t sequence) const {
+  return read_delivery(reader, {make_query("deliveries.sequence = $2"), {tenant_, sequence}});
 }
 
 Result<DeliveryRow> DeliveryTable::enqueue_file(const CatalogReader& reader, const std::string& file_id) {

@@ -12,7 +12,7 @@ inline constexpr std::int64_t kSizeClassLimits[] = {1 << 20, 16 << 20, 1 << 30};
 
 enum class DeliveryState : std::uint8_t {
   Waiting,    ///< A copy may have been started.
-  Staged,     ///< The one copy that may be published is chosen. It has no handle if it is written directly.
+  Staged,     ///< The one copy that may be published is chosen.
   Published,  ///< Only the event is missing.
   Finished,
   Abandoned
@@ -54,6 +54,7 @@ class DeliveryTable {
   /// Queues a page of new releases. Returns false if there was none.
   Result<bool> enqueue_releases(const CatalogReader& reader);
   Result<std::optional<DeliveryRow>> find_delivery(const CatalogReader& reader, const std::string& file_id) const;
+  Result<std::optional<DeliveryRow>> find_delivery(const CatalogReader& reader, std::int64_t sequence) const;
   /// Gives the release of `file_id` a row unless it has one, and returns that.
   Result<DeliveryRow> enqueue_file(const CatalogReader& reader, const std::string& file_id);
 

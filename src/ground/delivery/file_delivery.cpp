@@ -1,5 +1,6 @@
 #include "ground/delivery/file_delivery.hpp"
 
+#include <charconv>
 #include <thread>
 
 #include "ground/delivery/product_delivery.hpp"
@@ -10,6 +11,8 @@ namespace {
 
 /// An earlier try's copy, and then one for each candidate path.
 constexpr int kMaxCopyCount = 4;
+/// The tag of a staged copy ends with the sequence number of its row.
+constexpr std::size_t kSequenceDigitCount = 12;
 
 }  // namespace
 
@@ -48,6 +51,20 @@ Result<> FileDelivery::discard_copy(const DeliveryCopy& copy) const {
   return destination->discard_copy(copy.path, copy.handle);
 }
 
+Result<> FileDelivery::discard_stale_copies(const CatalogReader& reader) const {
+  for (const std::string& handle : targets_.destination->list_copies("")) {
+    const std::string_view digits = std::string_view(handle).substr(std::min(kCopyTagSize, handle.size()), kSequenceDigitCount);
+    std::int64_t sequence = 0;
+    std::from_chars(digits.data(), digits.data() + digits.size(), sequence, 16);
+    ASSIGN_OR_RETURN(const auto delivery, table_.find_delivery(reader, sequence));
+    // Another tenant or fleet may use the same directory.
+    if (delivery && delivery->state >= DeliveryState::Published &&
+        handle.starts_with(get_copy_tag(delivery->release.record)))
+      RETURN_IF_ERROR(targets_.destination->discard_copy({}, handle));
+  }
+  return {};
+}
+
 Result<> FileDelivery::stop_publications() {
   is_stopping_ = true;
   if (publication_count_ == 0) return {};
@@ -59,7 +76,6 @@ Result<bool> FileDelivery::copy_file(DeliveryRow& delivery) {
     if (copy_count == kMaxCopyCount)
       return make_error(ErrorCode::Conflict, "{} has refused {} copies", targets_.destination->get_location(),
                         copy_count);
-    std::unique_ptr<File> content;
     PathReservation path;
     if (delivery.state == DeliveryState::Waiting) {
       auto opened = stores_.open_release(delivery.release);
@@ -73,15 +89,14 @@ Result<bool> FileDelivery::copy_file(DeliveryRow& delivery) {
         return table_.set_state(delivery, DeliveryState::Published, *earlier_copy);
       }
       ASSIGN_OR_RETURN(path, std::move(selected));
-      content = std::move(*opened);
-      ASSIGN_OR_RETURN(const bool is_staged, stage_copy(delivery, *path, *content));
+      ASSIGN_OR_RETURN(const bool is_staged, stage_copy(delivery, *path, **opened));
       if (!is_staged) return false;
     } else {
       path = paths_.reserve_path(delivery.copy.path);
     }
     ++publication_count_;
     Result<bool> result = is_stopping_ ? make_error(ErrorCode::Unavailable, "the process is stopping")
-                                       : publish_copy(delivery, content.get());
+                                       : publish_copy(delivery);
     --publication_count_;
     if (result != true) return result;
   }
@@ -107,15 +122,13 @@ Result<bool> FileDelivery::stage_copy(DeliveryRow& delivery, const std::string& 
   Destination& destination = *targets_.destination;
   const LedgerRecord& record = delivery.release.record;
   DeliveryCopy copy{destination.get_location(), path};
-  if (destination.can_write_directly(record.release->size))
-    return table_.set_state(delivery, DeliveryState::Staged, copy);
   const DeliveryCopy earlier_copy = delivery.copy;
   if (destination.can_resume() && !earlier_copy.handle.empty() && earlier_copy.get_location() == copy.get_location()) {
     copy = earlier_copy;
   } else {
     // The handle is recorded first, so that a later try finds what a crash leaves behind.
     if (destination.can_resume()) RETURN_IF_ERROR(discard_copy(earlier_copy));
-    ASSIGN_OR_RETURN(copy.handle, destination.start_copy(path, get_copy_tag(record)));
+    ASSIGN_OR_RETURN(copy.handle, destination.start_copy(path, fmt::format("{}{:0{}x}", get_copy_tag(record), delivery.sequence, kSequenceDigitCount)));
     const Result<bool> is_recorded = table_.set_state(delivery, DeliveryState::Waiting, copy);
     if (is_recorded != true) {
       std::ignore = discard_copy(copy);
@@ -145,34 +158,25 @@ Result<bool> FileDelivery::stage_copy(DeliveryRow& delivery, const std::string& 
   return true;
 }
 
-Result<bool> FileDelivery::expose_copy(const DeliveryRow& delivery, File* content) {
+Result<bool> FileDelivery::publish_copy(DeliveryRow& delivery) {
   Destination& destination = *targets_.destination;
-  const DeliveryCopy& copy = delivery.copy;
-  const ReleaseInfo& release = *delivery.release.record.release;
-  if (copy.destination != destination.get_location()) return false;
-  if (!copy.handle.empty()) {
-    ASSIGN_OR_RETURN(const CopyOutcome outcome, destination.publish_copy(copy.path, copy.handle));
-    if (outcome == CopyOutcome::Published) return true;
-    RETURN_IF_ERROR(discard_copy(copy));
-  } else {
-    // A request of an earlier try may still arrive. At the same path, only one of the two can succeed.
-    std::unique_ptr<File> reopened;
-    if (content == nullptr) {
-      ASSIGN_OR_RETURN(const bool is_occupied, destination.has_path(copy.path));
-      if (is_occupied) return destination.has_content(copy.path, release);
-      ASSIGN_OR_RETURN(reopened, stores_.open_release(delivery.release));
-    }
-    ASSIGN_OR_RETURN(const bool is_written,
-                     destination.write_directly(copy.path, reopened ? *reopened : *content, release));
-    if (is_written) return true;
-  }
+  const DeliveryCopy copy = delivery.copy;
+  const bool is_reachable = copy.destination == destination.get_location();
+  ASSIGN_OR_RETURN(const CopyOutcome outcome,
+                   is_reachable ? destination.publish_copy(copy.path, copy.handle) : CopyOutcome::Absent);
+  if (outcome == CopyOutcome::Published) return record_publication(delivery);
   // The file at the path may come from an earlier try, or from a request whose reply was lost.
-  return destination.has_content(copy.path, release);
-}
-
-Result<bool> FileDelivery::publish_copy(DeliveryRow& delivery, File* content) {
-  ASSIGN_OR_RETURN(const bool is_published, expose_copy(delivery, content));
-  return is_published ? record_publication(delivery) : table_.set_state(delivery, DeliveryState::Waiting, {});
+  ASSIGN_OR_RETURN(const bool is_visible,
+                   is_reachable ? destination.has_content(copy.path, *delivery.release.record.release) : false);
+  // The row changes first, because a discarded copy cannot be told from a published one.
+  Result<bool> result = is_visible                       ? record_publication(delivery)
+                        : outcome == CopyOutcome::Absent ? table_.set_state(delivery, DeliveryState::Staged, copy)
+                                                         : table_.set_state(delivery, DeliveryState::Waiting, {});
+  if (result != true) return result;
+  if (delivery.state != DeliveryState::Staged) return discard_copy(copy).map([] { return true; });
+  return make_error(ErrorCode::Conflict,
+                    "cannot tell whether the tenant has had {}; copy it again with --again, or use --abandon",
+                    copy.get_location());
 }
 
 Result<bool> FileDelivery::record_publication(DeliveryRow& delivery) {

@@ -1,8 +1,8 @@
 // Takes one release through the states of DeliveryState. Each step is recorded before the next becomes visible, so a
 // crash repeats only the last one.
 //
-// Publishing consumes a staged copy, so a file arrives once wherever the destination keeps a proof of that. Elsewhere,
-// a file that is absent after an interrupted publication is copied again, although its tenant may have taken it.
+// Publishing consumes a staged copy, so a file never arrives twice. If an interrupted publication has left neither the
+// copy, nor the file, nor a tombstone, only the tenant knows whether it has had the file.
 #pragma once
 
 #include <atomic>
@@ -31,6 +31,8 @@ class FileDelivery {
   Result<std::optional<std::string>> deliver_file(DeliveryRow& delivery);
   /// Discards the copy that is in progress, if it is in this destination.
   Result<> discard_copy(const DeliveryCopy& copy) const;
+  /// Discards the copies and tombstones of ended deliveries, which killed processes have left. Needs a destination.
+  Result<> discard_stale_copies(const CatalogReader& reader) const;
   /// Lets no further publication start. Fails until the running ones are recorded.
   Result<> stop_publications();
 
@@ -38,17 +40,14 @@ class FileDelivery {
   // These return false if another process has changed the row.
   Result<bool> copy_file(DeliveryRow& delivery);
   Result<bool> stage_copy(DeliveryRow& delivery, const std::string& path, File& content);
-  /// Leaves the state Published, or Waiting if the copy is refused or gone. `content` is null for an earlier try's
-  /// copy.
-  Result<bool> publish_copy(DeliveryRow& delivery, File* content);
+  /// Leaves the state Published, or Waiting if the copy is refused.
+  Result<bool> publish_copy(DeliveryRow& delivery);
   Result<bool> record_publication(DeliveryRow& delivery);
 
   /// Looks for the result of a delivery that a restored catalog has lost, at the paths that precede `free_path`. That
   /// is an error if the store lacks the file, or if no path is free.
   Result<std::optional<DeliveryCopy>> find_earlier_copy(const DeliveryRow& delivery,
                                                         const Result<PathReservation>& free_path) const;
-  /// Returns whether the destination has had the file.
-  Result<bool> expose_copy(const DeliveryRow& delivery, File* content);
 
   DeliveryTable& table_;
   StoreSet& stores_;

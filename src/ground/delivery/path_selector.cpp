@@ -15,7 +15,7 @@ bool contains_path(std::string_view directory, std::string_view path) {
 std::string get_copy_tag(const LedgerRecord& record) {
   // The attempt ID separates the releases of different stores in one destination.
   const std::string text = fmt::format("{}/{}/{}", record.key.file.tenant, record.key.file.file_id, record.attempt_id);
-  return to_hex(compute_sha256(as_byte_view(text))).substr(0, 16);
+  return to_hex(compute_sha256(as_byte_view(text))).substr(0, kCopyTagSize);
 }
 
 std::array<std::string, 3> list_candidate_paths(const LedgerRecord& record) {

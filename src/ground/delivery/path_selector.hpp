@@ -11,6 +11,7 @@ namespace crossflow {
 /// Returns the paths in a destination, in order of preference. The last is short, needs no directory, and belongs to no
 /// other release.
 std::array<std::string, 3> list_candidate_paths(const LedgerRecord& record);
+inline constexpr std::size_t kCopyTagSize = 16;
 /// Identifies the staged copies of a release in a destination.
 std::string get_copy_tag(const LedgerRecord& record);
 

@@ -26,7 +26,7 @@ class Destination {
   virtual Result<bool> has_content(const std::string& path, const ReleaseInfo& release) = 0;
   /// Returns the handle of a new, empty copy. Any process can use a handle.
   virtual Result<std::string> start_copy(const std::string& path, const std::string& tag) = 0;
-  /// Returns handles for discard_copy(), with any path, of those staged copies with `tag` that it can find.
+  /// Returns handles for discard_copy(), with any path, of those staged copies whose tag starts with `tag`.
   virtual std::vector<std::string> list_copies(const std::string& /*tag*/) { return {}; }
   /// Frees what this process holds for the copies with `tag`. Call it once their delivery has ended.
   virtual void close_copies(const std::string& /*tag*/) {}
@@ -41,13 +41,6 @@ class Destination {
   virtual void remove_tombstone(const std::string& /*handle*/) {}
   /// Succeeds if the copy is not staged.
   virtual Result<> discard_copy(const std::string& path, const std::string& handle) = 0;
-
-  /// Returns whether write_directly() accepts a file of `size` bytes.
-  [[nodiscard]] virtual bool can_write_directly(std::uint64_t /*size*/) const { return false; }
-  /// Verifies `content`, and publishes it by one atomic request, which leaves no proof. Returns false if `path` exists.
-  virtual Result<bool> write_directly(const std::string& /*path*/, File& /*content*/, const ReleaseInfo& /*release*/) {
-    return false;
-  }
 };
 
 /// Returns whether `file` exists and has the content of `release`.

@@ -243,14 +243,17 @@ class DirectoryDestination final : public Destination {
   }
 
   std::vector<std::string> list_copies(const std::string& tag) override {
-    const FileDescriptor directory(::open((root_ + "/" + kSharedStagingName).c_str(), kDirectoryFlags | O_NOFOLLOW));
+    // Otherwise each copy has a directory of its own.
+    const bool is_shared = !is_foreign_entry(root_ + "/" + kSharedStagingName);
+    const FileDescriptor directory(is_shared ? ::open((root_ + "/" + kSharedStagingName).c_str(), kDirectoryFlags | O_NOFOLLOW)
+                                             : ::open(root_.c_str(), kDirectoryFlags));
     std::vector<std::string> handles;
     if (!directory) return handles;
     const std::string prefix = get_plain_staged_name(tag);
     for (const std::string& name :
          get_posix_file_system().list_directory(get_descriptor_path(directory)).value_or(handles)) {
       // A name with kLinkedSuffix belongs to the same handle.
-      if (name.starts_with(prefix))
+      if (name.starts_with(prefix) && name != kSharedStagingName)
         handles.push_back(name.substr(kStagedPrefix.size(), name.find('.', 1) - kStagedPrefix.size()));
     }
     return handles;

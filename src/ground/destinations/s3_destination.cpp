@@ -82,20 +82,6 @@ class S3Destination final : public Destination {
     return fmt::format("{}\n{}", upload.id, fmt::join(lines, ""));
   }
 
-  [[nodiscard]] bool can_write_directly(std::uint64_t size) const override { return size <= kMinPartBytes; }
-
-  Result<bool> write_directly(const std::string& path, File& content, const ReleaseInfo& release) override {
-    const auto put_object = [&](std::uint64_t /*offset*/, ByteView body) -> Result<> {
-      S3Request request{"PUT",      get_key(path), {}, client_.make_protection_headers(/*is_permanent=*/true),
-                        {&body, 1}, release.sha256};
-      request.headers.emplace_back("If-None-Match: *");
-      return client_.send_request(request).map([](const S3Response&) {});
-    };
-    const Result<> result = verify_content_in_parallel(content, release, kMinPartBytes, 1, put_object);
-    RETURN_IF_ERROR(ignore_error(ErrorCode::AlreadyExists, result));
-    return result.has_value();
-  }
-
   Result<CopyOutcome> publish_copy(const std::string& path, const std::string& handle) override {
     const S3MultipartUpload upload = get_upload(path, handle);
     std::string_view fields = std::string_view(handle).substr(handle.find('\n') + 1);
