@@ -48,6 +48,8 @@ class BlobStore {
   virtual Result<> create_area(const std::string& /*directory*/) { return {}; }
   /// Atomically and durably creates a record, or fails with AlreadyExists. After another error it may still appear.
   virtual Result<> create_record(const std::string& key, std::string_view text) = 0;
+  /// Atomically and durably creates or replaces a record.
+  virtual Result<> replace_record(const std::string& key, std::string_view text) = 0;
   virtual Result<std::optional<std::string>> read_record(const std::string& key) = 0;
   virtual Result<bool> has_record(const std::string& key) {
     return read_record(key).map([](const auto& text) { return text.has_value(); });

@@ -59,13 +59,11 @@ class DirectoryBlobStore final : public BlobStore {
   }
 
   Result<> create_record(const std::string& key, std::string_view text) override {
-    const std::string path = get_path(key);
-    const std::string temporary_path = fmt::format("{}/.{}", get_parent_path(path), names_.draw_name());
-    const Result<> result =
-        write_record(temporary_path, text).and_then([&] { return file_system_.link_file(temporary_path, path); });
-    std::ignore = file_system_.remove_path(temporary_path);
-    RETURN_IF_ERROR(result);
-    return file_system_.sync_directory(get_parent_path(path));
+    return store_record(key, text, &FileSystem::link_file);
+  }
+
+  Result<> replace_record(const std::string& key, std::string_view text) override {
+    return store_record(key, text, &FileSystem::rename_path);
   }
 
   Result<std::optional<std::string>> read_record(const std::string& key) override {
@@ -326,6 +324,16 @@ class DirectoryBlobStore final : public BlobStore {
     RETURN_IF_ERROR(file->allow_all_readers());  // The record's directory alone decides who can read it.
     RETURN_IF_ERROR(file->write_bytes(0, as_byte_view(text)));
     return file->sync_data();
+  }
+
+  Result<> store_record(const std::string& key, std::string_view text, auto assign_name) {
+    const std::string path = get_path(key);
+    const std::string temporary_path = fmt::format("{}/.{}", get_parent_path(path), names_.draw_name());
+    const Result<> result =
+        write_record(temporary_path, text).and_then([&] { return (file_system_.*assign_name)(temporary_path, path); });
+    std::ignore = file_system_.remove_path(temporary_path);
+    RETURN_IF_ERROR(result);
+    return file_system_.sync_directory(get_parent_path(path));
   }
 
   /// A blob's name has no file ID.

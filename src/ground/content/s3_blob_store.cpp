@@ -67,6 +67,11 @@ class S3BlobStore final : public BlobStore {
     return send_command(request);
   }
 
+  Result<> replace_record(const std::string& key, std::string_view text) override {
+    const ByteView body[] = {as_byte_view(text)};
+    return send_command(make_creation_request(key, body));
+  }
+
   Result<std::optional<std::string>> read_record(const std::string& key) override {
     auto response = client_.send_request({.method = "GET", .key = get_full_key(key)});
     if (!response && response.error().code == ErrorCode::NotFound) return std::nullopt;

@@ -8,18 +8,18 @@ namespace {
 constexpr std::uint64_t kMaxSmallFileBytes = 1 << 20;
 constexpr char kReadState[] = "SELECT epoch, is_recovered FROM catalog_state";
 
-Result<> check_presence(BlobStore& store) {
-  ASSIGN_OR_RETURN(const auto format, store.read_record("format"));
-  if (format) return {};
-  return make_error(ErrorCode::Unavailable, "{} holds no delivery store; check its volume", store.get_location());
-}
-
 tl::unexpected<Error> make_recovery_error(const Database& database) {
   return make_error(ErrorCode::Unavailable, "catalog {} may be incomplete until a ground node has recovered it",
                     database.get_name());
 }
 
 }  // namespace
+
+Result<> check_presence(BlobStore& store) {
+  ASSIGN_OR_RETURN(const auto format, store.read_record("format"));
+  if (format) return {};
+  return make_error(ErrorCode::Unavailable, "{} holds no delivery store; check its volume", store.get_location());
+}
 
 StoreSet::StoreSet(Opener open_store) : open_store_(std::move(open_store)) {
   if (!open_store_)

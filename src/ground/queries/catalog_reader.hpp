@@ -22,6 +22,9 @@ struct ListedRelease {
   [[nodiscard]] std::string get_location() const { return store_location + "/" + record.path; }
 };
 
+/// Fails with Unavailable for an empty mount point.
+Result<> check_presence(BlobStore& store);
+
 /// Opens each store on first use. Blocking and thread-safe.
 class StoreSet {
  public:

@@ -3,6 +3,7 @@
 
 #include "base/core/bytes.hpp"
 #include "ground/queries/cursors.pb.h"
+#include "ground/queries/release_query.hpp"
 
 namespace crossflow {
 
@@ -18,5 +19,10 @@ Result<Cursor> parse_cursor(std::string_view text, const auto& is_valid) {
   return make_error(ErrorCode::InvalidArgument,
                     "the cursor is damaged, or belongs to another kind of listing or store");
 }
+
+/// Also applies the start time of `query`.
+Result<cursors::LogCursor> parse_log_cursor(const ReleaseQuery& query);
+/// `listed` is the release that `cursor` has passed last.
+bool is_selected(const ListedRelease& listed, const cursors::LogCursor& cursor, const ReleaseFilter& filter);
 
 }  // namespace crossflow

@@ -60,19 +60,34 @@ Result<std::map<std::string, std::size_t>> count_unread_releases(const CatalogRe
 
 }  // namespace
 
-Result<ReleasePage> read_log_page(const CatalogReader& catalog, const ReleaseQuery& query) {
-  const ReleaseFilter& filter = query.filter;
-  if (filter.period.end_time != WallTime::max())
+Result<LogCursor> parse_log_cursor(const ReleaseQuery& query) {
+  if (query.filter.period.end_time != WallTime::max())
     return make_error(ErrorCode::InvalidArgument, "a listing in the order of the log cannot have an end time");
   ASSIGN_OR_RETURN(LogCursor cursor, parse_cursor<LogCursor>(query.cursor, [](const LogCursor& parsed) {
                      return parsed.epoch() > 0 && std::ranges::all_of(parsed.positions(), [](const auto& entry) {
                               return entry.second.sequence() >= 0;
                             });
                    }));
-  RETURN_IF_ERROR(advance_epoch(catalog, filter.tenant, cursor));
   // An age such as 1h gives a later time in each run, which must not skip what has arrived between the runs.
-  const std::int64_t start_time = to_unix_microseconds(filter.period.start_time);
+  const std::int64_t start_time = to_unix_microseconds(query.filter.period.start_time);
   if (query.cursor.empty() || (start_time > 0 && start_time < cursor.start_time())) cursor.set_start_time(start_time);
+  return cursor;
+}
+
+bool is_selected(const ListedRelease& listed, const LogCursor& cursor, const ReleaseFilter& filter) {
+  // An unresolved release may yet count as published, and the cursor passes it only once.
+  if (!listed.record.release || listed.outcome == FileOutcome::Lost) return false;
+  const ReleaseInfo& release = *listed.record.release;
+  const LogCursor::Position& position = cursor.positions().at(listed.record.key.file.tenant);
+  const bool precedes_start = position.sequence() <= position.start_sequence() &&
+                              to_unix_microseconds(release.release_time) < cursor.start_time();
+  return !precedes_start && filter.matches_attributes(release);
+}
+
+Result<ReleasePage> read_log_page(const CatalogReader& catalog, const ReleaseQuery& query) {
+  const ReleaseFilter& filter = query.filter;
+  ASSIGN_OR_RETURN(LogCursor cursor, parse_log_cursor(query));
+  RETURN_IF_ERROR(advance_epoch(catalog, filter.tenant, cursor));
   ASSIGN_OR_RETURN(const auto tenants, catalog.select_tenants(filter.tenant));
   ASSIGN_OR_RETURN(const auto unread_counts, count_unread_releases(catalog, cursor, tenants));
 
@@ -91,14 +106,8 @@ Result<ReleasePage> read_log_page(const CatalogReader& catalog, const ReleaseQue
   for (const StatementResult& result : results) {
     for (const SqlRow& row : result.rows) {
       ASSIGN_OR_RETURN(ListedRelease listed, catalog.parse_release(row));
-      LogCursor::Position& position = cursor.mutable_positions()->at(listed.record.key.file.tenant);
-      position.set_sequence(row.back().get_integer());
-      // An unresolved release may yet count as published, and the cursor passes it only once.
-      if (!listed.record.release || listed.outcome == FileOutcome::Lost) continue;
-      const ReleaseInfo& release = *listed.record.release;
-      const bool precedes_start = position.sequence() <= position.start_sequence() &&
-                                  to_unix_microseconds(release.release_time) < cursor.start_time();
-      if (!precedes_start && filter.matches_attributes(release)) page.releases.push_back(std::move(listed));
+      cursor.mutable_positions()->at(listed.record.key.file.tenant).set_sequence(row.back().get_integer());
+      if (is_selected(listed, cursor, filter)) page.releases.push_back(std::move(listed));
     }
   }
   page.cursor = encode_cursor(cursor);

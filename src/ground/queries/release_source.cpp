@@ -1,11 +1,14 @@
 #include "ground/queries/release_source.hpp"
 
+#include <unistd.h>
+
 #include <filesystem>
 #include <thread>
 
 #include "base/core/field_parser.hpp"
 #include "ground/catalog/recovery.hpp"
 #include "ground/database/schema.hpp"
+#include "ground/queries/exported_log.hpp"
 #include "ground/queries/release_api.hpp"
 #include "ground/queries/usage_query.hpp"
 
@@ -79,9 +82,12 @@ Result<CatalogAddress> find_catalog(const ReleaseOptions& options) {
   const Result<> result = add_store(*first_store, address);
   if (!result && !options.catalog) {
     const bool is_denied = result.error().code == ErrorCode::Io || result.error().code == ErrorCode::Unauthenticated;
-    if (is_denied) return CatalogAddress();
+    if (is_denied) return CatalogAddress{.tenant_store = options.stores[0]};
     RETURN_IF_ERROR(result);
   }
+  const std::string state_directory = fmt::format("{}/{}", options.stores[0], kStoreStateDirectory);
+  if (!options.catalog && !first_store->is_remote() && ::access(state_directory.c_str(), R_OK) != 0 && errno == EACCES)
+    address.tenant_store = options.stores[0];
   // The catalog knows every store. A directory is read here in case this machine mounts it elsewhere.
   for (const std::string& location : std::span(options.stores).subspan(1)) {
     ASSIGN_OR_RETURN(BlobStore* const store, stores.get_store(location));
@@ -118,10 +124,16 @@ Result<> OpenCatalog::check_store(const ListedRelease& release) {
 Result<std::unique_ptr<ReleaseSource>> open_release_source(const CatalogAddress& address,
                                                            const ReleaseOptions& options) {
   if (options.api_url) return open_api_source(options);
+  if (address.tenant_store && options.tenant) {
+    // A release that has just got its receipt should be listed.
+    if (!options.should_follow) std::this_thread::sleep_for(2 * kLogExportInterval);
+    ASSIGN_OR_RETURN(auto store, open_blob_store(*address.tenant_store, {}));
+    return open_exported_log(std::move(store), *options.tenant, address.store_locations);
+  }
   auto catalog = OpenCatalog::open(address, DatabaseAccess::Read);
   if (catalog) return std::make_unique<CatalogSource>(std::move(*catalog));
   if (options.socket_path && !options.catalog) return open_api_source(options);
-  return make_error(catalog.error().code, "{}; a tenant needs --socket or --url", catalog.error().message);
+  return make_error(catalog.error().code, "{}{}", catalog.error().message, address.tenant_store ? "; a tenant needs --tenant" : "");
 }
 
 }  // namespace crossflow

@@ -1,4 +1,4 @@
-// Where a command gets its answers: an operator from the catalog, and a tenant from a ground node's API.
+// Where a command gets its answers: an operator from the catalog, and a tenant from its exported log or an API.
 #pragma once
 
 #include "ground/queries/release_options.hpp"
@@ -6,7 +6,7 @@
 
 namespace crossflow {
 
-/// Blocking and thread-safe.
+/// Blocking, for one thread.
 class ReleaseSource {
  public:
   virtual ~ReleaseSource() = default;
@@ -22,8 +22,9 @@ class ReleaseSource {
 
 /// Where the options of a command lead.
 struct CatalogAddress {
-  std::optional<std::string> location;  ///< nullopt if this user cannot read it, and so must ask a ground node.
+  std::optional<std::string> location;  ///< nullopt if this user cannot read it.
   CatalogReader::StoreLocations store_locations;
+  std::optional<std::string> tenant_store;  ///< The first store, if this user has only a tenant's access to it.
 };
 
 Result<CatalogAddress> find_catalog(const ReleaseOptions& options);

@@ -5,6 +5,7 @@
 
 #include "base/crypto/secure_random.hpp"
 #include "daemon/runtime/log.hpp"
+#include "ground/queries/exported_log.hpp"
 #include "ground/queries/release_index.hpp"
 #include "ground/queries/usage_query.hpp"
 
@@ -49,6 +50,26 @@ struct CatalogMaintenance::State {
     changed.notify_all();
   }
 
+  void run_log_exporter() {
+    StoreSet stores;
+    LogExporter exporter;
+    std::string last_message;
+    std::unique_lock lock(mutex);
+    Duration pause = kLogExportInterval;
+    for (bool is_last = false; !is_last;) {
+      is_last = changed.wait_for(lock, pause, [&] { return is_stopping; });
+      lock.unlock();
+      const TimePoint start_time = TimePoint::clock::now();
+      if (const auto catalog = CatalogReader::open(*database, stores))
+        report_result("log_export_failed", exporter.export_logs(*catalog, stores), last_message);
+      // Longer pauses leave a busy store to the releases.
+      pause = std::clamp<Duration>(2 * (TimePoint::clock::now() - start_time), kLogExportInterval, 10s);
+      lock.lock();
+    }
+    --thread_count;
+    changed.notify_all();
+  }
+
   void run_entitlement_writer(const std::string& node_name) {
     EntitlementWriter writer(node_name, draw_secure_seed());
     std::string last_message;
@@ -71,12 +92,13 @@ struct CatalogMaintenance::State {
   std::condition_variable changed;
   std::vector<std::pair<EntitlementSample, WallTime>> samples;
   bool is_stopping = false;
-  int thread_count = 2;
+  int thread_count = 3;
 };
 
 CatalogMaintenance::CatalogMaintenance(std::shared_ptr<Database> database, std::string node_name)
     : state_(new State{std::move(database)}) {
   std::thread(&State::run_indexer, state_).detach();
+  std::thread(&State::run_log_exporter, state_).detach();
   std::thread(&State::run_entitlement_writer, state_, std::move(node_name)).detach();
 }
 

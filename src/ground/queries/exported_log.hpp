@@ -1,0 +1,37 @@
+// A copy of a tenant's release log in the first store, for a tenant that can reach neither the catalog nor an API. It is
+// .crossflow/log/TENANT/head, and one record for each full page. Nothing else depends on it, and it follows the catalog.
+#pragma once
+
+#include "ground/queries/exported_log.pb.h"
+#include "ground/queries/release_source.hpp"
+
+namespace crossflow {
+
+inline constexpr std::string_view kExportedLogArea = "log";
+inline constexpr std::int64_t kExportedPageSize = 128;
+/// The shortest pause between two passes of an exporter.
+inline constexpr Duration kLogExportInterval = 250ms;
+
+inline std::string get_exported_key(std::string_view tenant, const auto& name) {
+  return fmt::format("{}/{}/{}", kExportedLogArea, tenant, name);
+}
+/// Returns the last sequence number whose release is the same in `head` as it was in the given epoch.
+std::int64_t find_retained_sequence(const exported_log::Head& head, std::int64_t lineage_id, std::int64_t epoch);
+
+/// Blocking, for one thread. Several processes may export one log.
+class LogExporter {
+ public:
+  /// Exports the new releases of each tenant of a bucket, or of each that `tenant grant` has admitted to a directory.
+  Result<> export_logs(const CatalogReader& catalog, StoreSet& stores);
+
+ private:
+  /// The epoch and the last sequence number of the head that this process has last read or written, by tenant. If it has
+  /// overwritten a later head, the catalog is ahead of this position, so the next pass repairs that.
+  std::map<std::string, std::pair<std::int64_t, std::int64_t>> positions_;
+};
+
+/// `store_locations` replace those that the log names.
+Result<std::unique_ptr<ReleaseSource>> open_exported_log(std::unique_ptr<BlobStore> store, const std::string& tenant,
+                                                         CatalogReader::StoreLocations store_locations);
+
+}  // namespace crossflow

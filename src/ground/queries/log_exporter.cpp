@@ -1,0 +1,109 @@
+#include "ground/catalog/journal.hpp"
+#include "ground/queries/exported_log.hpp"
+
+namespace crossflow {
+namespace {
+
+using exported_log::Head;
+using exported_log::Page;
+
+/// In one pass, so that a long log delays no other.
+constexpr std::int64_t kMaxPageCount = 64;
+
+void add_release(Page& page, ListedRelease listed) {
+  Page::Release& release = *page.add_releases();
+  if (!listed.record.release || listed.outcome == FileOutcome::Lost) return;
+  const std::string certificate(as_string_view(std::exchange(listed.record.release->certificate, {})));
+  release.set_certificate_index(std::ranges::find(page.certificates(), certificate) - page.certificates().begin());
+  if (std::cmp_equal(release.certificate_index(), page.certificates_size())) page.add_certificates(certificate);
+  release.set_manifest(encode_ledger_record(listed.record));
+  release.set_store_id(static_cast<std::int64_t>(listed.record.store_index));
+  page.set_max_release_time(std::max(page.max_release_time(), to_unix_microseconds(listed.record.release->release_time)));
+}
+
+/// Moves `head` into the epoch of `catalog`, and to the start of the first page that is not known to be current.
+Result<> rewind_head(const CatalogReader& catalog, const std::string& tenant, Head& head) {
+  const std::int64_t lineage_id = head.lineage_id();
+  const std::int64_t epoch = head.epoch();
+  if (lineage_id == catalog.get_lineage_id() && epoch > catalog.get_epoch())
+    return make_error(ErrorCode::Unavailable, "the exported log of tenant {} is newer than the catalog", tenant);
+  ASSIGN_OR_RETURN(const auto rows,
+                   catalog.read_rows({"SELECT epochs.epoch, COALESCE(last_sequence, 0) FROM epochs LEFT JOIN cursor_limits"
+                                      " ON tenant = $1 AND cursor_limits.epoch = epochs.epoch", {tenant}}));
+  head.clear_cursor_limits();
+  for (const SqlRow& row : rows) (*head.mutable_cursor_limits())[row[0].get_integer()] = row[1].get_integer();
+  head.clear_store_locations();
+  head.mutable_store_locations()->insert(catalog.get_store_locations().begin(), catalog.get_store_locations().end());
+  head.set_lineage_id(catalog.get_lineage_id());
+  head.set_epoch(catalog.get_epoch());
+  head.set_last_sequence(find_retained_sequence(head, lineage_id, epoch) / kExportedPageSize * kExportedPageSize);
+  return {};
+}
+
+/// Returns the last sequence number of the stored head.
+Result<std::int64_t> export_log(const CatalogReader& catalog, BlobStore& store, const std::string& tenant,
+                                std::int64_t last_sequence) {
+  ASSIGN_OR_RETURN(const auto text, store.read_record(get_exported_key(tenant, "head")));
+  Head head;
+  if (!text || !parse_checked_record(*text, head)) head.Clear();
+  if (head.lineage_id() == catalog.get_lineage_id() && head.epoch() == catalog.get_epoch() &&
+      head.last_sequence() >= last_sequence && head.is_complete())
+    return head.last_sequence();
+  RETURN_IF_ERROR(rewind_head(catalog, tenant, head));
+  head.set_is_complete(false);
+  Page& page = *head.mutable_last_page();
+  page.clear_releases();
+  for (std::int64_t page_count = 0; page_count < kMaxPageCount && !head.is_complete(); ++page_count) {
+    const std::int64_t start = head.last_sequence();
+    ASSIGN_OR_RETURN(const auto rows, catalog.read_rows(CatalogReader::make_log_query(tenant, start, kExportedPageSize)));
+    page.clear_certificates();
+    for (const SqlRow& row : rows) {
+      ASSIGN_OR_RETURN(ListedRelease release, catalog.parse_release(row));
+      add_release(page, std::move(release));
+    }
+    head.set_last_sequence(start + page.releases_size());
+    head.set_is_complete(page.releases_size() < kExportedPageSize);
+    if (head.is_complete()) break;
+    RETURN_IF_ERROR(store.replace_record(get_exported_key(tenant, start / kExportedPageSize), encode_checked_record(page)));
+    page.clear_releases();
+  }
+  RETURN_IF_ERROR(store.replace_record(get_exported_key(tenant, "head"), encode_checked_record(head)));
+  return head.is_complete() ? head.last_sequence() : -1;
+}
+
+}  // namespace
+
+std::int64_t find_retained_sequence(const Head& head, std::int64_t lineage_id, std::int64_t epoch) {
+  std::int64_t sequence = lineage_id == head.lineage_id() ? head.last_sequence() : 0;
+  for (const auto& [later_epoch, limit] : head.cursor_limits()) {
+    if (later_epoch > epoch) sequence = std::min(sequence, limit);
+  }
+  return sequence;
+}
+
+Result<> LogExporter::export_logs(const CatalogReader& catalog, StoreSet& stores) {
+  ASSIGN_OR_RETURN(BlobStore* const store, stores.get_store(catalog.get_store_locations().begin()->second));
+  ASSIGN_OR_RETURN(auto tenants, store->is_remote() ? catalog.select_tenants(std::nullopt)
+                                                    : store->list_entries(std::string(kExportedLogArea)));
+  std::erase_if(tenants, [](const std::string& tenant) { return !validate_tenant_name(tenant); });
+  if (tenants.empty()) return {};
+  Statements statements;
+  for (const std::string& tenant : tenants) statements.push_back({fmt::format("SELECT {}", kLastSequenceSql), {tenant}});
+  ASSIGN_OR_RETURN(const StatementResults results, catalog.run_read(std::move(statements)));
+  std::vector<std::pair<std::string, std::int64_t>> jobs;
+  for (std::size_t index = 0; index < tenants.size(); ++index) {
+    const std::int64_t last_sequence = results[index].rows[0][0].get_integer();
+    if (positions_[tenants[index]] != std::pair(catalog.get_epoch(), last_sequence)) jobs.emplace_back(tenants[index], last_sequence);
+  }
+  if (jobs.empty()) return {};
+  RETURN_IF_ERROR(check_presence(*store));
+  const auto run_job = [&](std::size_t index) {
+    const auto& [tenant, last_sequence] = jobs[index];
+    const Result<std::int64_t> sequence = export_log(CatalogReader(catalog), *store, tenant, last_sequence);
+    positions_.at(tenant) = {catalog.get_epoch(), sequence.value_or(-1)};
+    return sequence.map([](std::int64_t) {});
+  };
+  return run_in_parallel(jobs.size(), run_job, store->get_max_caller_count()).get_first_failure();
+}
+
+}  // namespace crossflow
