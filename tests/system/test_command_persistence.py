@@ -2,16 +2,17 @@
 
 import os
 import shutil
+import subprocess
 import time
 from datetime import datetime
 from typing import Any
 
 import pytest
 
+from catalog_access import back_up_catalog, restore_catalog, run_sql
 from clock_offset import make_clock_environment
-from fleet_operator import configure_commanded_fleet, start_commanded_fleet
-from local_fleet import PREVIOUS_BINARY, TENANT, LocalFleet, Node, link_nodes, run_crossflow, wait_until
-from test_queued_recovery import UNGUARDED_BINARY, hide_store
+from fleet_operator import start_commanded_fleet
+from local_fleet import TENANT, LocalFleet, Node, link_nodes, run_crossflow, wait_until
 
 FAST_CLOCK = os.environ | make_clock_environment("+600")
 
@@ -77,39 +78,6 @@ def test_store_keeps_and_reports_a_setting_that_a_revocation_has_voided(fleet: L
     assert not ground.get_faults()
 
 
-@pytest.mark.skipif(not UNGUARDED_BINARY.exists(), reason="run scripts/build-released.sh")
-@pytest.mark.parametrize("ground_state", ["running", "stopped", pytest.param("new", marks=pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="no copy of the setting remains"))])
-def test_voided_setting_outlasts_a_change_through_an_earlier_release(fleet: LocalFleet, ground_state: str) -> None:
-    fleet.issue_keys("operator", "former")
-    ground, old_ground = fleet.add_node("ground", "ground"), fleet.add_node("old-ground", "ground")
-    old_ground.binary = UNGUARDED_BINARY
-    station = fleet.add_node("station", "station")
-    link_nodes(station, ground, 100)
-    link_nodes(station, old_ground, 100)
-    ground.start()
-    for tenant in TENANT, "radar":
-        publish_change(fleet, ground, "policy", "set", tenant, "--weight", "3", "--operator", "former", env=FAST_CLOCK)
-    ground.stop()
-    station.start()
-    publish_change(fleet, station, "keys", "revoke", "former")
-    fleet.start_nodes()
-    wait_until(lambda: "(1 of 2" in ground.get_faults().get("policy", ""))
-    wait_until(lambda: old_ground.send_request("GET", "/v1/fleet").json["revoked"])
-    if ground_state != "running":
-        ground.stop()
-    if ground_state == "new":
-        shutil.rmtree(fleet.directory / "ground")
-    publish_change(fleet, old_ground, "policy", "set", TENANT, "--weight", "4")
-    if ground_state == "running":
-        log_directory = fleet.store_directory / ".crossflow/commands/policy.1"
-        wait_until((log_directory / f"{4:020}").exists)  # The three changes precede this entry.
-        ground.stop()
-    ground.start()
-    publish_change(fleet, ground, "policy", "set", "weather", "--weight", "5")  # The node reads the log.
-    assert "weight = 3 of tenant radar (1 of 1" in ground.get_faults().get("policy", "")
-
-
 @pytest.mark.parametrize("revoking_name", ["ground", "station"])
 def test_revocation_reports_no_replaced_setting_as_voided(fleet: LocalFleet, revoking_name: str) -> None:
     fleet.issue_keys("operator", "former")
@@ -163,7 +131,6 @@ def test_revocation_of_a_fast_ground_node_keeps_its_releases_valid(fleet: LocalF
     run_crossflow("releases", "verify", "--store", fleet.store_directory, "--ca", fleet.directory / "keys/ca.crt")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the unreadable store has the release's date")
 def test_revocation_without_the_store_keeps_the_releases_of_a_fast_ground_node_valid(fleet: LocalFleet) -> None:
     source, other = fleet.add_chain(), fleet.add_node("other", "ground")
     fleet.nodes["ground"].environment = make_clock_environment("+600")
@@ -176,7 +143,7 @@ def test_revocation_without_the_store_keeps_the_releases_of_a_fast_ground_node_v
     run_crossflow("releases", "verify", "--store", fleet.store_directory, "--ca", fleet.directory / "keys/ca.crt")
 
 
-def test_revocation_dates_the_releases_of_the_readable_store_and_warns_about_the_other(fleet: LocalFleet) -> None:
+def test_revocation_dates_the_releases_of_a_store_that_is_unmounted(fleet: LocalFleet) -> None:
     source, other = fleet.add_chain(), fleet.add_node("other", "ground")
     second_store = fleet.directory / "store-2"
     second_store.mkdir()
@@ -194,9 +161,25 @@ def test_revocation_dates_the_releases_of_the_readable_store_and_warns_about_the
     second_store.mkdir()
     keys = fleet.directory / "keys"
     revocation = run_crossflow("keys", "revoke", "ground", "--keys", keys, "--socket", other.socket_path)
-    assert "correct the revocation's date" in revocation.stderr
+    assert "correct the revocation's date" not in revocation.stderr
     revocation_time = (keys / "ca.crt").read_text().split()[-2]
     assert datetime.fromisoformat(revocation_time).timestamp() > min_release_time
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the unreadable catalog has the release's date")
+def test_revocation_without_the_catalog_keeps_the_releases_of_a_fast_ground_node_valid(fleet: LocalFleet) -> None:
+    source, other = fleet.add_chain(), fleet.add_node("other", "ground")
+    fleet.nodes["ground"].environment = make_clock_environment("+600")
+    fleet.start_nodes()
+    source.send_files("--wait", "-", input="contents")
+    fleet.nodes["ground"].stop()
+    keys = fleet.directory / "keys"
+    run_sql(fleet, "ALTER TABLE releases RENAME TO unavailable")
+    revocation = run_crossflow("keys", "revoke", "ground", "--keys", keys, "--socket", other.socket_path)
+    run_sql(fleet, "ALTER TABLE unavailable RENAME TO releases")
+    if "correct the revocation's date" not in revocation.stderr:
+        pytest.fail(revocation.stderr)
+    run_crossflow("releases", "verify", "--store", fleet.store_directory, "--ca", keys / "ca.crt")
 
 
 def test_revocation_from_a_slow_workstation_keeps_earlier_releases_valid(fleet: LocalFleet) -> None:
@@ -207,68 +190,35 @@ def test_revocation_from_a_slow_workstation_keeps_earlier_releases_valid(fleet: 
     run_crossflow("releases", "verify", "--store", fleet.store_directory, "--ca", fleet.directory / "keys/ca.crt")
 
 
-@pytest.mark.skipif(not PREVIOUS_BINARY.exists(), reason="run scripts/build-released.sh")
-def test_upgrade_keeps_a_command_that_it_cannot_read(fleet: LocalFleet) -> None:
-    configure_commanded_fleet(fleet)
-    for node in fleet.nodes.values():
-        node.binary = PREVIOUS_BINARY
-    operator = start_commanded_fleet(fleet)
-    fleet.nodes["source"].stop()
-    command_ids = [operator.queue_command("logs", "source") for _ in range(2)]
-    operator.ground.stop()
-    readable_path, unreadable_path = (fleet.directory / "ground/command-queue.1").iterdir()
-    hidden_path = unreadable_path.rename(fleet.directory / "hidden")
-    unreadable_path.symlink_to(fleet.directory / "visible")
-    operator.ground.binary = None
-    operator.ground.start()
-    wait_until(lambda: not readable_path.exists())
-    operator.ground.stop()
-    hidden_path.rename(fleet.directory / "visible")
-    fleet.start_nodes()
-    for command_id in command_ids:
-        operator.run_command("result", command_id)
-
-
 @pytest.mark.parametrize("is_withdrawal", [False, True])
-def test_store_that_has_lost_a_command_or_withdrawal_is_refused(fleet: LocalFleet, is_withdrawal: bool) -> None:
+def test_catalog_that_has_lost_a_command_or_withdrawal_is_refused(fleet: LocalFleet, is_withdrawal: bool) -> None:
     operator = start_commanded_fleet(fleet)
     fleet.nodes["source"].stop()
     command_id = operator.queue_command("set", "source", "log.level=debug")
     operator.ground.stop()
-    backup_directory = shutil.copytree(fleet.store_directory, fleet.directory / "backup")
+    back_up_catalog(fleet)
     operator.ground.start()
     operator.run_command(*(["withdraw", command_id] if is_withdrawal else ["set", "source", "log.level=", "--no-wait"]))
     operator.run_command("logs", "relay-0")  # The other nodes learn how far the store has advanced.
     operator.ground.stop()
-    shutil.rmtree(fleet.store_directory)
-    backup_directory.rename(fleet.store_directory)
+    restore_catalog(fleet)
     fleet.start_nodes()
     wait_until(lambda: "store" in operator.ground.get_faults() or operator.get_command(command_id).get("finished_time"))
     assert operator.get_command(command_id).get("state") != "succeeded"
 
 
-def test_store_that_has_lost_a_command_of_an_outage_is_refused(fleet: LocalFleet) -> None:
+def test_command_of_an_outage_reaches_the_journal_so_that_a_restore_is_refused(fleet: LocalFleet) -> None:
     operator = start_commanded_fleet(fleet)
     fleet.nodes["source"].stop()
-    hidden_path = hide_store(fleet)
-    backup_directory = shutil.copytree(hidden_path, fleet.directory / "backup")
+    hidden_path = fleet.store_directory.rename(fleet.directory / "hidden")
+    subprocess.run(["cp", "-a", hidden_path, fleet.directory / "backup"], check=True)
+    wait_until(lambda: "store" in operator.ground.get_faults())
     operator.run_command("list-watched", "source", "--no-wait", exit_code=4)
     hidden_path.rename(fleet.store_directory)
-    wait_until(lambda: any(fleet.store_directory.glob(".crossflow/*/crossflow-history-events/*")))
+    wait_until(lambda: run_sql(fleet, "SELECT 1 FROM files WHERE tenant = 'crossflow-history-events'"))
     wait_until(lambda: not operator.ground.get_faults())
-    operator.run_command("logs", "relay-0")  # The other nodes learn how far the store has advanced.
     operator.ground.stop()
     shutil.rmtree(fleet.store_directory)
-    backup_directory.rename(fleet.store_directory)
+    (fleet.directory / "backup").rename(fleet.store_directory)
     fleet.start_nodes()
     wait_until(lambda: "store" in operator.ground.get_faults())
-
-
-def test_wait_for_a_lost_command_log_is_a_fault(fleet: LocalFleet) -> None:
-    operator = start_commanded_fleet(fleet)
-    operator.run_command("list-watched", "source")
-    log_directory = fleet.store_directory / ".crossflow/commands/log.1"
-    hidden_path = log_directory.rename(fleet.directory / "hidden-log")
-    wait_until(lambda: "command_log" in operator.ground.get_faults())
-    hidden_path.rename(log_directory)
-    wait_until(lambda: not operator.ground.get_faults())

@@ -6,6 +6,7 @@ from contextlib import contextmanager
 
 import pytest
 
+from catalog_access import run_sql
 from fleet_operator import configure_commanded_fleet, start_commanded_fleet
 from local_fleet import TENANT, LocalFleet, wait_until
 from test_interrupted_commands import ORDER, get_states
@@ -13,14 +14,15 @@ from test_interrupted_commands import ORDER, get_states
 
 @contextmanager
 def forget_later_log_entries(fleet: LocalFleet) -> Iterator[None]:
-    ground, log_directory = fleet.nodes["ground"], fleet.store_directory / ".crossflow/commands/log.1"
+    """As a restore of both the catalog and the stores does, which also loses the withdrawals."""
+    ground = fleet.nodes["ground"]
     ground.stop()
-    backup_directory = shutil.copytree(log_directory, fleet.directory / "log-backup")
+    [last_name] = run_sql(fleet, "SELECT MAX(name) FROM documents WHERE name LIKE 'commands/log.1/%'")
     ground.start()
     yield
     ground.stop()
-    shutil.rmtree(log_directory)
-    backup_directory.rename(log_directory)
+    run_sql(fleet, f"DELETE FROM documents WHERE name LIKE 'commands/log.1/%' AND name > '{last_name}'")
+    run_sql(fleet, "DELETE FROM files WHERE tenant = 'crossflow-history-events' AND file_id LIKE 'withdrawal-%'")
     ground.start()
 
 

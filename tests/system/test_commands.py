@@ -10,6 +10,7 @@ from typing import Any
 
 import pytest
 
+from catalog_access import read_documents, refuse_rows
 from fleet_operator import Operator, configure_commanded_fleet, start_commanded_fleet
 from local_fleet import PREVIOUS_BINARY, TENANT, LocalFleet, Node, run_crossflow, wait_until
 from watching import wait_for_entries, wait_for_names
@@ -249,13 +250,13 @@ def test_cancelled_product_is_not_released_before_its_satellite_has_the_command(
 
 def test_cancellation_is_unconfirmed_until_the_ledger_has_it(fleet: LocalFleet, operator: Operator) -> None:
     fleet.nodes["source"].stop()
-    ledger_path = fleet.store_directory / ".crossflow/ledger" / TENANT
-    ledger_path.parent.mkdir(exist_ok=True)
-    ledger_path.touch()  # Makes each write to the tenant's ledger fail, but none to the command log.
-    status = operator.run_json("cancel", ORDER, "--node", "source", "--no-wait", exit_code=4)
-    assert not status["is_confirmed"] and not operator.get_command(status["id"])["is_confirmed"]
-    operator.ground.stop(signal.SIGKILL)
-    ledger_path.unlink()
+    operator.ground.stop()
+    with refuse_rows(fleet, "claims", "INSERT", "tenant", TENANT):  # The command log still works.
+        operator.ground.start()
+        status = operator.run_json("cancel", ORDER, "--node", "source", "--no-wait", exit_code=4)
+        assert not status["is_confirmed"] and not operator.get_command(status["id"])["is_confirmed"]
+        wait_until(lambda: read_documents(fleet, "commands/log.1/"))
+        operator.ground.stop(signal.SIGKILL)
     operator.ground.start()
     wait_until(lambda: operator.get_command(status["id"]).get("is_confirmed"))
     assert "cancelled" in operator.ground.run_client("status", ORDER).stdout

@@ -4,18 +4,17 @@ import os
 import shutil
 import signal
 import subprocess
-from concurrent.futures import ThreadPoolExecutor, wait
 from contextlib import contextmanager, suppress
 from pathlib import Path
 from tempfile import TemporaryDirectory
 
 import pytest
 import test_tenant_delivery
-from clock_offset import make_clock_environment
+from catalog_access import find_sqlite_path
 from local_fleet import TENANT, LocalFleet, wait_until
 from minio_server import BUCKET
 from test_delivery_progress import start_traced_command
-from test_delivery_safety import DELIVER_COMMAND, get_record_path, interrupt_copy, trace_delivery
+from test_delivery_safety import DELIVER_COMMAND, interrupt_copy, read_delivery, trace_delivery
 from test_store_access import OTHER_TENANT, USER_ID, deliver_files, grant_access
 from test_tenant_delivery import read_tree
 from unix_users import SERVICE_ID, get_user_prefix, needs_mounts, needs_other_users
@@ -25,7 +24,9 @@ site, proxy = test_tenant_delivery.site, test_tenant_delivery.proxy
 
 def deliver_as_service(site):
     site.directory.chmod(0o755)
-    subprocess.run(["chown", "-R", str(SERVICE_ID), site.directory / "store"], check=True)
+    catalog_path = find_sqlite_path(site.fleet)
+    catalog_paths = catalog_path.parent.glob(catalog_path.name + "*") if catalog_path else []
+    subprocess.run(["chown", "-R", str(SERVICE_ID), site.directory / "store", *catalog_paths], check=True)
     os.chown(site.inbox, SERVICE_ID, -1)
     subprocess.run([*get_user_prefix(SERVICE_ID), *DELIVER_COMMAND], cwd=site.directory, check=True)
 
@@ -72,7 +73,6 @@ def test_interrupted_copy_in_its_own_directory_is_finished_or_removed(site, is_c
     assert len(list(site.inbox.glob(".partial-*.d"))) == 2
     site.run_releases("deliver", "--to", "inbox")
     assert sorted(os.listdir(site.inbox)) == [".partial-staging.d", "scene"]
-    assert not get_record_path(site, "scene.staging").exists()  # The purge would have to discard its copies.
 
 
 @needs_other_users
@@ -121,35 +121,26 @@ def test_directory_whose_path_is_not_utf8_is_refused(site):
 
 
 @needs_mounts
-@pytest.mark.parametrize("state", ["claimed", "linked", "unclaimed", pytest.param("paused", marks=pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a grant cannot tell a paused node from a crashed one"))])
-def test_grant_covers_a_file_that_is_being_published(site, state):
+@pytest.mark.parametrize("size_bytes", [6, 9_000_000])
+@pytest.mark.parametrize("call", ["mkdir", "fdatasync", "renameat2"])
+def test_grant_covers_a_file_that_is_being_published(site, call, size_bytes):
+    """Delays of `call` let the test pause the ground node before it has created, synced or renamed the file."""
     site.directory.chmod(0o755)
     site.send_file("earlier")
-    store = site.directory / "store"
-    obstacle_path = store / TENANT / "scene"
-    obstacle_path.touch()
-    site.source.send_files("--file-id", "scene", "--name", "pass/image", "-", input="pixels")
-    wait_until(lambda: list(store.glob(f".crossflow/publishing/{TENANT}/scene.*/claim")))
+    store, trace_path = site.directory / "store", site.directory / "trace"
     site.ground.stop()
-    [workspace] = [path.parent for path in store.glob(f".crossflow/publishing/{TENANT}/scene.*/claim")]
-    if state == "linked":
-        os.link(workspace / "release/pass/image", site.directory / "link")
-    if state in ("unclaimed", "paused"):
-        for name in "release", "claim":
-            (workspace / name).rename(site.directory / name)
-    with ThreadPoolExecutor() as executor:
-        grant = executor.submit(grant_access, site, store)
-        if state in ("unclaimed", "paused"):
-            wait_until(lambda: "system.posix_acl_default" in os.listxattr(store / ".crossflow/staging" / TENANT))
-            wait([grant], timeout=0.5 if state == "unclaimed" else None)  # A grant that does not wait ends meanwhile.
-            for name in "release", "claim":
-                (site.directory / name).rename(workspace / name)
-    obstacle_path.unlink()
+    site.ground.command_prefix = ["strace", "-Dfqqo", trace_path, "-e", f"trace=/^{call}",
+                                  "-e", f"inject=/^{call}:delay_enter=300ms"]
     site.ground.start()
-    wait_until(obstacle_path.exists)
-    command = [*get_user_prefix(USER_ID, grant.result()[1]), "sh", "-c", "cat scene/pass/image && rm -r scene"]
-    assert subprocess.run(command, cwd=store / TENANT).returncode == 0
+    site.source.send_files("--file-id", "scene", "--name", "pass/image", "-", input="x" * size_bytes)
+    wait_until(lambda: any(path.is_dir() for path in store.glob(f".crossflow/publishing/{TENANT}/*/pass")), interval_s=0.005)
+    site.ground.process.send_signal(signal.SIGSTOP)
+    assert not (store / TENANT / "scene").exists()
+    _, group_id = grant_access(site, store)
+    site.ground.process.send_signal(signal.SIGCONT)
+    site.source.run_client("status", "--wait", "scene")
+    command = [*get_user_prefix(USER_ID, group_id), "sh", "-c", "cat scene/pass/image && rm -r scene"]
+    assert subprocess.run(command, cwd=store / TENANT, stdout=subprocess.DEVNULL).returncode == 0
 
 
 @needs_mounts
@@ -162,10 +153,12 @@ def test_grant_revokes_the_group_id_that_the_tenant_had_on_another_host(fleet: L
     (fleet.directory / "etc/group").write_text(f"root:x:0:\nunrelated:x:{stale_id}:\n")
     _, group_id = grant_access(fleet, fleet.store_directory)
     deliver_files(fleet, "new")
-    for path in f"{TENANT}/old/pass/image", f"{TENANT}/new/pass/image", f".crossflow/ledger/{TENANT}/new.json":
+    head_path = fleet.store_directory / ".crossflow/log" / TENANT / "head"
+    wait_until(head_path.exists)
+    for path in f"{TENANT}/old/pass/image", f"{TENANT}/new/pass/image", head_path:
         arguments = "cat", fleet.store_directory / path
         commands = [[*get_user_prefix(USER_ID, gid), *arguments] for gid in (stale_id, group_id)]
-        assert [subprocess.run(command).returncode for command in commands] == [1, 0], path
+        assert [subprocess.run(command, capture_output=True).returncode for command in commands] == [1, 0], path
 
 
 @contextmanager
@@ -180,16 +173,15 @@ def pause_delivery(site, strace_options, command=DELIVER_COMMAND):
             process.kill()
 
 
-def pause_after_staging_read(site, command=DELIVER_COMMAND):
-    record_path = get_record_path(site, "scene.staging").relative_to(site.directory)
-    return pause_delivery(site, ["-P", record_path, "-e", "inject=openat:signal=STOP:when=1"], command)
+def pause_after_reading_the_row(site, command=DELIVER_COMMAND):
+    return pause_delivery(site, ["-P", site.directory / "store" / TENANT, "-e", "inject=openat:signal=STOP:when=1"], command)
 
 
 def finish_process(process):
     wait_until(lambda: process.send_signal(signal.SIGCONT) or process.poll() is not None)
 
 
-def test_copy_that_is_staged_after_its_delivery_expires_with_the_records(site):
+def test_copy_that_is_staged_after_its_delivery_is_removed_by_the_next_run(site):
     site.send_file("scene")
     options = ["-P", site.inbox / ".partial-staging.d", "-e", "inject=/faccessat:signal=STOP:when=1",
                "-e", "inject=fsync:signal=KILL"]
@@ -198,19 +190,18 @@ def test_copy_that_is_staged_after_its_delivery_expires_with_the_records(site):
         assert site.run_releases("deliver", "--to", "inbox") == ["scene"]
         finish_process(process)
     assert len(read_tree(site.inbox)) == 3
-    site.run_releases("deliver", "--to", "inbox", env=os.environ | make_clock_environment("+8d"))
+    site.run_releases("deliver", "--to", "inbox")
     assert read_tree(site.inbox) == {"scene": "scene", ".partial-staging.d/other": "other"}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the shared staging directory is listed")
-def test_late_copy_with_a_directory_of_its_own_expires_with_the_records(site):
+def test_late_copy_with_a_directory_of_its_own_is_removed_by_the_next_run(site):
     site.send_file("scene")
     (site.inbox / ".partial-staging.d").touch()  # Like another user's directory, this is unusable.
     options = ["-P", site.inbox, "-e", "inject=mkdirat:signal=STOP:when=1", "-e", "inject=fsync:signal=KILL"]
     with pause_delivery(site, options) as process:
         site.run_releases("deliver", "--to", "inbox")
         finish_process(process)
-    site.run_releases("deliver", "--to", "inbox", env=os.environ | make_clock_environment("+8d"))
+    site.run_releases("deliver", "--to", "inbox")
     assert sorted(os.listdir(site.inbox)) == [".partial-staging.d", "scene"]
 
 
@@ -225,7 +216,7 @@ def test_concurrent_process_that_is_killed_leaves_no_upload(site, proxy):
 
     site.send_file("scene")
     command = [*DELIVER_COMMAND[:-1], f"s3://{BUCKET}"]
-    with pause_after_staging_read(site, command) as process:
+    with pause_after_reading_the_row(site, command) as process:
         proxy.select_error = kill_other_process
         other_process = subprocess.Popen(command, cwd=site.directory)
         assert other_process.wait() == -signal.SIGKILL
@@ -239,18 +230,16 @@ def test_concurrent_process_that_is_killed_leaves_no_upload(site, proxy):
 def test_destination_is_replaced_while_a_copy_is_staged(site, replacement):
     site.send_file("scene")
     options = ["-P", site.inbox / ".partial-staging.d", "-e", "inject=fsync:signal=STOP:when=1"]
-    retry_path = site.directory / "store/.crossflow/delivery-retries" / TENANT / "scene"
     with pause_delivery(site, options, [*DELIVER_COMMAND, "--follow"]) as process, \
             TemporaryDirectory(dir="/dev/shm") as other_directory:
         batch_directory = site.inbox.rename(site.directory / "batch")
         if replacement == "late directory":
-            wait_until(lambda: process.send_signal(signal.SIGCONT) or retry_path.exists())
+            wait_until(lambda: process.send_signal(signal.SIGCONT) or read_delivery(site, "scene", "queue") == "retry")
         if replacement == "other volume":
             site.inbox.symlink_to(other_directory)
         else:
             site.inbox.mkdir()
-        finished_path = get_record_path(site, "scene.finished")
-        wait_until(lambda: process.send_signal(signal.SIGCONT) or finished_path.exists())
+        wait_until(lambda: process.send_signal(signal.SIGCONT) or read_delivery(site, "scene") == "finished")
         assert read_tree(site.inbox) == {"scene": "scene"} and list(batch_directory.glob("*/*")) == []
         assert batch_directory not in [path.resolve() for path in Path(f"/proc/{process.pid}/fd").iterdir()]
 
@@ -300,10 +289,9 @@ def test_copy_that_is_staged_during_a_change_of_owner_needs_no_root(site):
 
 def test_concurrent_process_that_is_killed_leaves_no_staged_copy(site):
     site.send_file("scene")
-    with pause_after_staging_read(site) as process:
+    with pause_after_reading_the_row(site) as process:
         kill_options = ["-P", site.inbox / ".partial-staging.d", "-e", "inject=fsync:signal=KILL"]
         start_traced_command(site, kill_options, DELIVER_COMMAND).wait()
         finish_process(process)
     site.run_releases("deliver", "--to", "inbox")
-    assert not get_record_path(site, "scene.staging").exists()
     assert read_tree(site.inbox) == {"scene": "scene"}

@@ -1,46 +1,15 @@
-"""What a listing and a delivery do with an unreadable marker, a watch's marker and a volume without hard links."""
+"""What a delivery does with a watch's marker and a volume without hard links."""
 
-import json
 import os
 import re
-import subprocess
 
 import pytest
 import test_tenant_delivery
-from local_fleet import BINARY, TENANT, wait_until
-from minio_server import BUCKET
+from local_fleet import TENANT, wait_until
 from test_delivery_safety import list_stored_ids, trace_delivery
 from test_tenant_delivery import TenantFixture, read_tree
 
-site, proxy = test_tenant_delivery.site, test_tenant_delivery.proxy
-
-
-@pytest.mark.parametrize("options", [[], ["--follow"]])
-def test_cursor_passes_no_file_while_its_unresolved_marker_is_unavailable(fleet, request, monkeypatch, options):
-    monkeypatch.setenv("no_proxy", "*")
-    monkeypatch.setattr(fleet, "start_nodes", lambda: None)
-    site, proxy = map(request.getfixturevalue, ["site", "proxy"])
-    store = f"s3://{BUCKET}/store"
-    site.ground.settings["store"] = {"locations": [store]}
-    type(fleet).start_nodes(fleet)
-    site.send_file("scene")
-    site.ground.stop()
-    proxy.select_error = lambda request: request.path.endswith(".unresolved") and (500, "InternalError")
-    command = [BINARY, "releases", "list", "--store", store, "--json", "--cursor", site.directory / "cursor", *options]
-    output_path, error_path = site.directory / "output", site.directory / "errors"
-    with output_path.open("w") as output, error_path.open("w") as errors:
-        with subprocess.Popen(command, stdout=output, stderr=errors) as process:
-            try:
-                wait_until(lambda: output_path.read_text() or "InternalError" in error_path.read_text())
-                assert output_path.read_text() == ""
-                proxy.select_error = lambda request: None
-                if not options:
-                    assert process.wait() == 4
-                    subprocess.run(command, stdout=output, check=True)
-                wait_until(lambda: output_path.read_text().endswith("\n"))
-            finally:
-                process.kill()
-    assert json.loads(output_path.read_text())["file_id"] == "scene"
+site = test_tenant_delivery.site
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a release does not say that it is a marker")

@@ -1,18 +1,21 @@
 """One failure stops only its own delivery, and the commands of the receiving side report what they omit."""
 
 import base64
+import io
 import json
 import os
-import shutil
 import signal
 import subprocess
+import time
+from contextlib import ExitStack
 
 import pytest
 import test_tenant_delivery
+from catalog_access import back_up_catalog, refuse_rows, remove_catalog, restore_catalog, run_sql
 from local_fleet import BINARY, TENANT, TIMEOUT_S, run_crossflow, wait_until
 from minio_server import BUCKET
-from test_delivery_safety import DELIVER_COMMAND, get_record_path, trace_delivery
-from test_tenant_delivery import read_tree
+from test_delivery_safety import DELIVER_COMMAND, read_delivery, trace_delivery
+from test_tenant_delivery import ProxyHandler, read_tree
 
 site, webhook, proxy = test_tenant_delivery.site, test_tenant_delivery.webhook, test_tenant_delivery.proxy
 STORE_OPTIONS = ["--store", "store", "--tenant", TENANT]
@@ -50,16 +53,16 @@ def test_rejected_product_event_delays_no_other_event_or_file(site, webhook):
     webhook.status = 400
     site.run_releases(*arguments, "--product-timeout", "0s", exit_code=1)
     expected_events = [("product.incomplete", "first"), ("product.incomplete", "second")]
-    assert list_product_events(webhook) == expected_events and (site.inbox / "later").exists()
+    assert sorted(list_product_events(webhook)) == expected_events and (site.inbox / "later").exists()
     webhook.status, webhook.events = 204, []
     site.run_releases(*arguments, "--product-timeout", "0s")
     assert sorted(list_product_events(webhook)) == expected_events
 
 
-def test_member_that_the_ledger_has_lost_still_counts(site, webhook):
-    members_directory = site.directory / "store/.crossflow/deliveries" / TENANT / "order.members"
-    members_directory.mkdir(parents=True)
-    (members_directory / "lost").write_text("\n")
+def test_delivered_member_that_the_store_has_lost_still_counts(site, webhook):
+    send_member(site, "lost", "order")
+    site.run_releases("deliver", *webhook.options)
+    run_sql(site.fleet, "UPDATE files SET outcome = 'lost' WHERE file_id = 'lost'")
     send_member(site, "kept", "order")
     site.run_releases("deliver", *webhook.options)
     assert list_product_events(webhook) == [("product.completed", "order")]
@@ -88,21 +91,19 @@ def test_termination_waits_for_the_record_of_a_publication(site):
     assert os.listdir(site.inbox) == []
 
 
-def test_publication_is_remembered_while_the_store_refuses_its_record(site):
+def test_publication_is_remembered_while_the_catalog_refuses_its_record(site):
     site.send_file("scene")
-    record_path = site.directory / "store/.crossflow/deliveries" / TENANT / "scene.published"
-    with start_slow_publisher(site) as process:
-        try:
+    site.ground.stop()
+    with ExitStack() as cleanup:
+        with refuse_rows(site.fleet, "deliveries", "UPDATE", "state", "published"):
+            process = cleanup.enter_context(subprocess.Popen([*DELIVER_COMMAND, "--follow"], cwd=site.directory))
+            cleanup.callback(process.kill)
             wait_until((site.inbox / "scene").exists)
-            (site.inbox / "scene").unlink()
-            # A directory makes the record's rename fail, unless this test was too slow for it.
-            if subprocess.run(["mkdir", record_path]).returncode == 0:
-                retry_path = site.directory / "store/.crossflow/delivery-retries" / TENANT / "scene"
-                wait_until(lambda: retry_path.exists() or record_path.with_suffix(".finished").exists())
-                shutil.rmtree(record_path, ignore_errors=True)
-            wait_until(record_path.with_suffix(".finished").exists)
-        finally:
-            process.kill()
+            for path in site.inbox / "scene", *site.inbox.glob(".partial-staging.d/*"):  # Also the tombstone.
+                path.unlink()
+            time.sleep(1)
+            assert read_delivery(site, "scene") == "staged"
+        wait_until(lambda: read_delivery(site, "scene") == "finished")
     assert [path.name for path in site.inbox.rglob("*")] == [".partial-staging.d"]
 
 
@@ -164,16 +165,6 @@ def test_fetch_fails_if_its_output_directory_disappears(site):
     assert start_traced_command(site, strace_options, command).wait(TIMEOUT_S) == 1
 
 
-def test_fetch_has_the_records_that_one_listing_omits(site):
-    site.send_file("scene")
-    command = [BINARY, "releases", "fetch", *STORE_OPTIONS, "--ca", "keys/ca.crt", "--output", "inbox"]
-    # On Btrfs, a listing omits the records that a compaction replaces during it.
-    ledger_directory = site.directory / "store/.crossflow/ledger" / TENANT
-    strace_options = ["-P", ledger_directory, "-e", "inject=getdents64:retval=0:when=1"]
-    start_traced_command(site, strace_options, command).wait(TIMEOUT_S)
-    assert read_tree(site.inbox) == {f"{TENANT}/scene/scene": "scene"}
-
-
 def test_file_that_is_taken_after_a_crash_in_its_publication_needs_no_operator(site):
     if subprocess.run(["mknod", site.directory / "whiteout", "c", "0", "0"]).returncode != 0:
         pytest.skip("the volume has no whiteouts")
@@ -196,35 +187,45 @@ def test_upload_that_is_lost_in_its_completion_needs_no_operator(site, proxy):
     site.run_releases("deliver", "--to", f"s3://{BUCKET}")
 
 
-def test_delivery_that_starts_during_a_restore_repeats_no_file(site):
+@pytest.mark.parametrize("state", ["finished", "retried", "interrupted"])
+def test_delivery_that_starts_during_a_restore_repeats_no_file(site, webhook, state):
     site.send_file("scene")
-    site.run_releases("deliver", "--to", "inbox")
+    webhook.status = 500 if state == "retried" else 204
+    if state == "interrupted":
+        trace_delivery(site, "-e", "inject=/unlink:signal=KILL")
+    else:
+        site.run_releases("deliver", "--to", "inbox", *webhook.options, exit_code=int(state == "retried"))
     (site.inbox / "scene").unlink()
-    for directory in site.directory.glob("store/.crossflow/deliver*"):
-        shutil.rmtree(directory)
-    subprocess.run(DELIVER_COMMAND, cwd=site.directory)
+    site.ground.stop()
+    back_up_catalog(site.fleet)
+    remove_catalog(site.fleet)
+    assert subprocess.run(DELIVER_COMMAND, cwd=site.directory).returncode != 0
+    restore_catalog(site.fleet)
+    assert site.run_releases("deliver", "--to", "inbox") == ([] if state == "finished" else ["scene"])
     assert read_tree(site.inbox) == {}
 
 
-def deliver_during_restore(site):
-    """Lets the tenant take its file, and runs a delivery while the records are absent."""
-    (site.inbox / "scene").unlink()
-    records_path = site.directory / "store/.crossflow/deliveries"
-    backup_path = records_path.rename(site.directory / "backup")
-    subprocess.run(DELIVER_COMMAND, cwd=site.directory)
-    assert read_tree(site.inbox) == {}
-    shutil.copytree(backup_path, records_path, dirs_exist_ok=True)
+@pytest.mark.parametrize("fault", ["kill", "lost reply"])
+def test_object_that_is_taken_before_the_record_of_its_publication_is_not_repeated(site, proxy, fault):
+    class TakingHandler(ProxyHandler):
+        def do_POST(self):
+            if "uploadId" not in self.path or taken_objects:
+                return super().do_POST()
+            self.wfile, self.close_connection = io.BytesIO(), True
+            super().do_POST()
+            taken_objects.append(proxy.minio.send_request(f"{BUCKET}/scene"))
+            proxy.minio.send_request(f"{BUCKET}/scene", "--request", "DELETE")
+            if fault == "kill":
+                process.kill()
 
-
-@pytest.mark.parametrize("has_failed_copy", [False, True])
-def test_retry_that_starts_during_a_restore_repeats_no_file(site, webhook, has_failed_copy):
     site.send_file("scene")
-    if has_failed_copy:
-        site.run_releases("deliver", "--to", "missing", exit_code=1)
-    webhook.status = 500
-    site.run_releases("deliver", "--to", "inbox", *webhook.options, exit_code=1)
-    deliver_during_restore(site)
-    assert site.run_releases("deliver", "--to", "inbox") == ["scene"] and read_tree(site.inbox) == {}
+    proxy.RequestHandlerClass, taken_objects = TakingHandler, []
+    process = subprocess.Popen([*DELIVER_COMMAND[:-1], f"s3://{BUCKET}"], cwd=site.directory)
+    assert process.wait() != 0 and taken_objects[0].endswith("\nscene")
+    assert "--again" in site.run_command("releases", "deliver", "--to", f"s3://{BUCKET}", exit_code=1).stderr
+    assert "<Key>" not in proxy.minio.send_request(f"{BUCKET}?list-type=2")
+    site.run_releases("deliver", "--abandon", "scene")
+    assert site.read_json("releases", "backlog")[0]["file_count"] == 0
 
 
 def test_repetition_of_a_retried_file_outlasts_a_failed_copy(site, webhook):
@@ -236,20 +237,9 @@ def test_repetition_of_a_retried_file_outlasts_a_failed_copy(site, webhook):
     assert site.run_releases("deliver", "--to", "inbox") == ["scene"] and read_tree(site.inbox) == {"scene": "scene"}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a record that is still to come may never have existed")
-def test_interrupted_delivery_that_resumes_during_a_restore_repeats_no_file(site):
-    site.send_file("earlier")
-    site.run_releases("deliver", "--to", "inbox")
-    (site.inbox / "earlier").unlink()
-    site.send_file("scene")
-    trace_delivery(site, "-P", get_record_path(site, "scene.copy").relative_to(site.directory),
-                   "-e", "inject=/unlink:signal=KILL")
-    deliver_during_restore(site)
-
-
 def test_hung_store_is_reported(site):
     site.send_file("scene")
-    record_path = site.directory / "store/.crossflow/ledger" / TENANT / "scene.json"
+    record_path = site.directory / "store/.crossflow/catalog"
     command = ["strace", "-f", "-o", "/dev/null", "-P", record_path, "-e", "inject=openat:delay_enter=16s"]
     result = subprocess.run([*command, BINARY, "releases", "list", "--store", site.directory / "store"],
                             capture_output=True, text=True)

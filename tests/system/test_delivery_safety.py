@@ -1,13 +1,12 @@
 """Delivery removes a file only after a durable copy, and shows a tenant each file completely and once."""
 
-import json
 import os
-import shutil
 import signal
 import subprocess
 
 import pytest
 import test_tenant_delivery
+from catalog_access import run_sql
 from local_fleet import BINARY, TENANT, TIMEOUT_S, run_crossflow
 from minio_server import BUCKET
 from test_tenant_delivery import ProxyHandler, read_tree
@@ -20,8 +19,9 @@ def list_stored_ids(site):
     return sorted(os.listdir(site.directory / "store" / TENANT))
 
 
-def get_record_path(site, name):
-    return site.directory / "store/.crossflow/deliveries" / TENANT / name
+def read_delivery(site, file_id, column="state"):
+    [value] = run_sql(site.fleet, f"SELECT {column} FROM deliveries WHERE file_id = '{file_id}'") or [None]
+    return value
 
 
 def trace_delivery(site, *strace_options):
@@ -46,30 +46,13 @@ def test_announced_file_stays_if_the_store_gets_another_path(site, webhook, monk
     assert list_stored_ids(site) == ["scene"]
 
 
-def test_empty_record_is_no_proof_of_a_copy(site):
-    site.send_file("scene")
-    site.run_releases("deliver", "--to", "inbox")
-    get_record_path(site, "scene.finished").write_text("")
-    site.run_releases("deliver", "--to", "inbox", "--remove-after", "0s")
-    assert list_stored_ids(site) == ["scene"]
-
-
-def test_record_of_other_content_is_no_proof_of_a_copy(site):
-    site.send_file("lost")
-    site.run_releases("deliver", "--to", "inbox")
-    # This is the state after a restore of another store has let a file ID be released with new content.
-    shutil.copy(get_record_path(site, "lost.finished"), get_record_path(site, "scene.finished"))
-    site.send_file("scene")
-    site.run_releases("deliver", "--to", "inbox", "--remove-after", "0s")
-    assert read_tree(site.inbox) == {"lost": "lost", "scene": "scene"}
-
-
 def test_copy_of_a_killed_process_is_synced_before_it_is_recorded(site):
     site.send_file("scene", "orbit/scene")
     trace_delivery(site, "-P", site.inbox / "orbit", "-e", "trace=fsync", "-e", "inject=fsync:signal=KILL")
     assert read_tree(site.inbox) == {"orbit/scene": "scene"}
-    earlier_calls, separator, _ = trace_delivery(site, "-e", "trace=fsync,/rename").partition("scene.published")
-    assert separator and f"<{site.inbox}/orbit>" in earlier_calls
+    trace = trace_delivery(site, "-P", site.inbox / "orbit", "-e", "trace=fsync", "-e", "inject=fsync:error=EIO")
+    assert "INJECTED" in trace and read_delivery(site, "scene") == "staged"
+    assert site.run_releases("deliver", "--to", "inbox") == ["scene"]
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="needs root")
@@ -87,6 +70,8 @@ def test_nothing_is_copied_below_an_unmounted_mount_point(site, sandbox_command)
     assert list_stored_ids(site) == ["second"] and os.listdir(site.inbox) == []
     assert run_delivery("mount --bind volume inbox") == 0
     assert sorted(os.listdir(site.directory / "volume")) == ["first", "second"]
+    site.send_file("third")
+    assert site.run_releases("deliver", "--to", "inbox", "--forget-mounts") == ["third"]
 
 
 def test_incomplete_copy_is_not_visible(site):
@@ -105,7 +90,7 @@ def test_copy_is_written_with_a_call_that_the_hang_monitor_reports(site):
 def test_copy_whose_directory_name_is_taken_arrives_by_id(site):
     site.send_file("scene", "logs/day")
     trace_delivery(site, "-e", "trace=renameat2", "-e", "inject=renameat2:signal=KILL")
-    assert json.loads(get_record_path(site, "scene.copy").read_text())["path"] == "logs/day"
+    assert read_delivery(site, "scene", "path") == "logs/day"
     (site.inbox / "logs").rmdir()
     (site.inbox / "logs").write_text("other")
     site.run_releases("deliver", "--to", "inbox")

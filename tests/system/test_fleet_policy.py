@@ -9,6 +9,7 @@ import time
 
 import pytest
 from api_proxy import intercept_requests
+from catalog_access import lock_catalog, read_documents
 from local_fleet import TENANT, create_fleet, link_nodes, run_crossflow, wait_until
 from unix_users import needs_mounts
 
@@ -149,7 +150,7 @@ def test_store_orders_the_changes_of_ground_nodes_that_have_no_link(fleet):
     assert fleet.nodes["ground"].send_request("POST", "/v1/fleet/policy-log", concurrent_change).status == 409
     wait_for_policy(fleet)
     assert [setting["value"] for setting in get_state(fleet, "source")["settings"]] == [3]
-    assert len(list(fleet.store_directory.glob(".crossflow/commands/policy.1/*"))) == 1
+    assert len(read_documents(fleet, "commands/policy.1/")) == 1
 
 
 @pytest.mark.parametrize("node_name", ["ground", "other"])
@@ -168,15 +169,10 @@ def test_policy_set_exits_with_6_after_a_concurrent_change(fleet, node_name):
     assert [setting["value"] for setting in get_state(fleet, node_name)["settings"]] == [3]
 
 
-def test_only_an_unordered_change_or_a_revocation_is_published_while_the_store_hangs(fleet):
+def test_only_an_unordered_change_or_a_revocation_is_published_while_the_catalog_hangs(fleet):
     fleet.issue_keys("operator", "former")
     publish_change(fleet, "policy", "set", TENANT, "--weight", "2")
-    [entry_path] = fleet.store_directory.glob(".crossflow/commands/policy.1/*")
-    fleet.nodes["ground"].stop()  # A lease needs a file that no other process has open.
-    with entry_path.open() as entry:
-        fcntl.fcntl(entry, fcntl.F_SETSIG, signal.SIGURG)  # This signal is ignored by default.
-        fcntl.fcntl(entry, fcntl.F_SETLEASE, fcntl.F_WRLCK)  # Blocks the node's open().
-        fleet.start_nodes()
+    with lock_catalog(fleet):
         arguments = "policy", "set", TENANT, "--weight", "3"
         assert "has not answered" in publish_change(fleet, *arguments, exit_code=4).stderr
         assert [setting["value"] for setting in get_state(fleet, "ground")["settings"]] == [2]

@@ -10,6 +10,7 @@ from datetime import UTC, datetime
 import pytest
 
 from browser import Browser
+from catalog_access import run_sql
 from fleet_operator import Operator
 from local_fleet import TENANT, LocalFleet, run_crossflow, wait_until
 from operations_page import serve_page, submit_command
@@ -194,7 +195,7 @@ def test_delivered_bytes_and_latency_cover_every_file_of_a_period(fleet: LocalFl
     with open_page(fleet, browser):
         first_end = deliver_files(1, 10_000_000)
         deliver_files(300, 20_000)  # No telemetry report has room for these.
-        wait_until(lambda: any(fleet.store_directory.glob(".crossflow/entitlements/*")))
+        wait_until(lambda: run_sql(fleet, "SELECT 1 FROM entitlements"))
         [first], [second], [total] = show_period("", first_end), show_period(first_end, ""), show_period("1h", "")
         counts = [(row["Tenant"], row["Files"], row["Delivered"]) for row in (first, second, total)]
         assert counts == [(TENANT, "1", "10 MB"), (TENANT, "300", "6 MB"), (TENANT, "301", "16 MB")]
@@ -212,7 +213,7 @@ def test_delivered_bytes_and_latency_cover_every_file_of_a_period(fleet: LocalFl
                    and abs(sizes[0] + sizes[1] - sizes[2]) <= 1)
 
         assert show_period("yesterday", "") == [] and 'since is "yesterday"' in browser.get_text("period")
-        fleet.store_directory.rename(fleet.directory / "unmounted")
+        run_sql(fleet, "ALTER TABLE usage_totals RENAME TO unavailable")
         assert show_period("2h", "") == [] and "The usage is unknown" in browser.get_text("period")
 
 

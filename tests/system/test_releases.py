@@ -66,20 +66,20 @@ def test_follow_prints_each_release_once(chain: LocalFleet) -> None:
     assert file_ids[0] in run_releases(chain, "list", "--follow", "--tenant", TENANT, file_ids[0])
 
 
-@pytest.mark.parametrize("command", ["list", "verify"])
+@pytest.mark.parametrize("command", ["verify", "fetch"])
 def test_store_that_vanishes_during_a_command_gives_no_partial_answer(chain: LocalFleet, command: str) -> None:
-    file_id = deliver_file(chain, "a")["file_id"]
+    deliver_file(chain, "a")
     chain.nodes["ground"].stop()
-    record_path = chain.store_directory / f".crossflow/ledger/{TENANT}/{file_id}.json"
+    option = "--skip-removed" if command == "verify" else f"--output={chain.directory}/output"
     # A write lease holds the command's open() of the record until the store is gone.
     previous_handler = signal.signal(signal.SIGIO, signal.SIG_IGN)
-    with ThreadPoolExecutor() as executor, record_path.open() as record:
+    with ThreadPoolExecutor() as executor, (chain.store_directory / ".crossflow/catalog").open() as record:
         fcntl.fcntl(record, fcntl.F_SETLEASE, fcntl.F_WRLCK)
-        output = executor.submit(run_releases, chain, command, exit_code=4)
+        output = executor.submit(run_releases, chain, command, option, exit_code=4)
         wait_until(lambda: fcntl.fcntl(record, fcntl.F_GETLEASE) != fcntl.F_WRLCK)
         chain.store_directory.rename(chain.directory / "unmounted")
     signal.signal(signal.SIGIO, previous_handler)
-    assert "is not the store that this command opened" in output.result()
+    assert "holds no delivery store" in output.result()
 
 
 def test_fetch_copies_only_intact_files(chain: LocalFleet) -> None:

@@ -8,6 +8,7 @@ from pathlib import Path
 from xml.etree import ElementTree
 
 import pytest
+from catalog_access import find_sqlite_path
 from local_fleet import BINARY, TENANT, LocalFleet, run_crossflow
 from minio_server import ACCESS_KEY_ID, BUCKET, MINIO_PROGRAM, SECRET_ACCESS_KEY, MinioServer
 
@@ -52,6 +53,7 @@ def test_tenant_reaches_only_its_own_files_in_a_directory(fleet: LocalFleet) -> 
     deliver_files(fleet, "old")
     assert run_as_user(f"cat store/{TENANT}/old/pass/image", os.getgid()).returncode != 0
     (fleet.store_directory / TENANT / "link").symlink_to(fleet.store_directory / OTHER_TENANT)
+    (fleet.store_directory / ".crossflow/log" / OTHER_TENANT).mkdir(0o700, parents=True)  # As its own grant does.
     grant_access(fleet, fleet.store_directory)
     _, group_id = grant_access(fleet, fleet.store_directory)
     deliver_files(fleet, "new")
@@ -64,12 +66,13 @@ def test_tenant_reaches_only_its_own_files_in_a_directory(fleet: LocalFleet) -> 
         f"{list_log} {OTHER_TENANT}",
         f"cat store/{OTHER_TENANT}/new/pass/image",
         f"cat store/{TENANT}/link/old/pass/image",
-        f"cat store/.crossflow/ledger/{OTHER_TENANT}/new.json",
-        f"rm -f store/.crossflow/ledger/{TENANT}/new.json",
-        f"echo >> store/.crossflow/ledger/{TENANT}/new.json",
+        f"cat store/.crossflow/log/{OTHER_TENANT}/head",
+        f"rm -f store/.crossflow/log/{TENANT}/head",
+        f"echo >> store/.crossflow/log/{TENANT}/head",
         f"ls store/.crossflow/staging/{TENANT}/.",
-        "ls store/.crossflow/history",
+        "ls store/.crossflow/journal",
         f"mv store/{TENANT} store/renamed",
+        f"cat {find_sqlite_path(fleet) or 'keys/ca.key'}",
         "cat keys/ground.key",
         "ls ground/scratch",
     ]:
@@ -139,7 +142,7 @@ def test_printed_policy_confines_a_tenant_on_minio(fleet: LocalFleet, request: p
     listing = run_crossflow("releases", "list", "--json", "--store", store, env=operator).stdout
     keys = {manifest["tenant"]: "site/" + manifest["path"] for manifest in map(json.loads, listing.splitlines())}
     assert get_status("GET", "") == get_status("GET", keys[OTHER_TENANT]) == "403"
-    assert get_status("DELETE", f"site/.crossflow/ledger/{TENANT}/scene.json") == "403"
+    assert get_status("DELETE", f"site/.crossflow/log/{TENANT}/head") == "403"
     assert get_status("DELETE", keys[TENANT]) == "204"
 
 

@@ -2,6 +2,7 @@
 
 import json
 import re
+import re
 import shutil
 import socket
 import subprocess
@@ -11,6 +12,7 @@ import urllib.request
 import pytest
 import yaml
 
+from catalog_access import read_documents, run_sql
 from fleet_operator import Operator
 from local_fleet import BINARY, REPOSITORY, TENANT, LocalFleet, find_free_port, link_nodes, run_crossflow, wait_until
 
@@ -99,10 +101,14 @@ def test_status_answers_from_the_ledger_without_the_satellite(fleet: LocalFleet)
     assert json.loads(replacement.run_client("status", "--json", "order").stdout)["state"] == "acknowledged"
 
 
+def read_stored_telemetry(fleet: LocalFleet) -> bytes:
+    return b"".join(read_documents(fleet, "commands/telemetry.1/ground"))
+
+
 def replace_ground_node(fleet: LocalFleet, silent_name: str) -> None:
     """Stops the node `silent_name`, and restarts the ground node without its state directory."""
-    path, ground = fleet.store_directory / ".crossflow/commands/telemetry.1/ground", fleet.nodes["ground"]
-    wait_until(lambda: path.exists() and all(name.encode() in path.read_bytes() for name in fleet.nodes))
+    ground = fleet.nodes["ground"]
+    wait_until(lambda: all(name.encode() in read_stored_telemetry(fleet) for name in fleet.nodes))
     for node in fleet.nodes[silent_name], ground:
         node.stop()
     shutil.rmtree(fleet.directory / "ground")
@@ -114,9 +120,9 @@ def test_procedure_for_a_new_ca_leaves_no_report_with_an_old_id(fleet: LocalFlee
     fleet.start_nodes()
     ground, operator = fleet.nodes["ground"], Operator(fleet)
     fleet.nodes["source"].send_files("--wait", "-", input="x")  # An empty store cannot be adopted.
-    record_path = fleet.store_directory / ".crossflow/commands/telemetry.1/ground"
-    for path in fleet.directory / "ground/telemetry.1", record_path:
-        wait_until(lambda: path.exists() and b"source" in path.read_bytes(), 30)
+    local_path = fleet.directory / "ground/telemetry.1"
+    wait_until(lambda: local_path.exists() and b"source" in local_path.read_bytes(), 30)
+    wait_until(lambda: b"source" in read_stored_telemetry(fleet), 30)
     operator.run_command("logs", "source")  # The command log now has the satellite's ID.
     for node in fleet.nodes.values():
         node.stop()
@@ -129,11 +135,9 @@ def test_procedure_for_a_new_ca_leaves_no_report_with_an_old_id(fleet: LocalFlee
     procedure = (REPOSITORY / "docs/recovery.md").read_text().split("For `ca.key`:")[1].split("\n\n")[0]
     if "`STATE_DIRECTORY/telemetry.1`" in procedure:
         (fleet.directory / "ground/telemetry.1").unlink()
-    if "`.crossflow/commands/telemetry.1`" in procedure:
-        shutil.rmtree(record_path.parent)
-    if "`.crossflow/commands/log.1`" in procedure:
-        shutil.rmtree(fleet.store_directory / ".crossflow/commands/log.1")
-    start_time = time.time()
+    for statement in re.findall("`(DELETE [^`]*)`", procedure):
+        run_sql(fleet, statement)
+    old_record = read_stored_telemetry(fleet)
     for name in "station", "ground":
         fleet.nodes[name].start()
     adoption = [BINARY, "store", "adopt", "--socket", ground.socket_path]
@@ -141,11 +145,11 @@ def test_procedure_for_a_new_ca_leaves_no_report_with_an_old_id(fleet: LocalFlee
     def has_new_record() -> bool:
         """The node writes its record only after it has read the previous one."""
         subprocess.run(adoption, capture_output=True)  # It fails until the node has refused the store.
-        return record_path.exists() and record_path.stat().st_mtime > start_time
+        return read_stored_telemetry(fleet) != old_record
 
     wait_until(has_new_record, 30)
     assert "source" not in operator.run_command("status").stdout.split()
-    upload = subprocess.run([BINARY, "fleet", "upload", record_path, "--all", "--no-wait"], env=operator.environment,
+    upload = subprocess.run([BINARY, "fleet", "upload", local_path, "--all", "--no-wait"], env=operator.environment,
                             capture_output=True, text=True)
     assert "has not heard from any satellite" in upload.stderr, upload
 

@@ -14,7 +14,8 @@ from http.client import HTTPConnection
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 import pytest
-from local_fleet import BINARY, PREVIOUS_BINARY, TENANT, run_crossflow, wait_until
+from catalog_access import run_sql
+from local_fleet import BINARY, TENANT, run_crossflow, wait_until
 from minio_server import ACCESS_KEY_ID, BUCKET, MINIO_PROGRAM, SECRET_ACCESS_KEY, MinioServer
 
 SECRET = bytes(range(32))
@@ -23,7 +24,7 @@ ThreadingHTTPServer.request_queue_size = 128
 
 class TenantFixture:
     def __init__(self, fleet):
-        self.directory = fleet.directory
+        self.fleet, self.directory = fleet, fleet.directory
         self.source = fleet.add_chain()
         self.ground = fleet.nodes["ground"]
         self.inbox = fleet.directory / "inbox"
@@ -94,9 +95,6 @@ def test_log_resumes_at_a_cursor_or_a_time_and_gives_the_usage(site):
     assert 0 < usage["latency_p50_s"] <= usage["latency_max_s"] < usage["backlogged_s"]
     assert "expected a value" in site.run_command("usage", "--since", "2027-02-30", exit_code=2).stderr
 
-    sorted(site.directory.glob("store/.crossflow/log/*/*"))[2].unlink()
-    assert site.run_releases("list", "--since", "2020-01-01", exit_code=1) == [f"file-{index}" for index in "0134"]
-
 
 def test_file_reaches_one_destination_once_and_replaces_nothing(site):
     (site.directory / "outside").mkdir()
@@ -104,13 +102,13 @@ def test_file_reaches_one_destination_once_and_replaces_nothing(site):
     for file_id, name in ("first", "a/b.tif"), ("linked", "link/c"):
         site.send_file(file_id, name)
     assert site.run_releases("deliver", "--to", "missing", exit_code=1) == []
+    assert sorted(site.run_releases("deliver", "--to", "inbox")) == ["first", "linked"]
     site.send_file("second", "a/b.tif")
-    assert sorted(site.run_releases("deliver", "--to", "inbox")) == ["first", "linked", "second"]
+    assert site.run_releases("deliver", "--to", "inbox") == ["second"]
     expected = {"a/b.tif": "first", "by-id/second/a/b.tif": "second", "by-id/linked/link/c": "linked"}
     assert read_tree(site.inbox) == expected
 
-    shutil.rmtree(site.directory / "store/.crossflow/delivery-cursors")
-    (site.directory / f"store/.crossflow/log-chains/{TENANT}/delivery-marker").unlink()
+    run_sql(site.fleet, "UPDATE delivery_tenants SET queued_sequence = 0")
     assert site.run_releases("deliver", "--to", "outside") == []
     assert site.run_releases("deliver", "--to", "outside", "--again", "second") == ["second"]
     assert read_tree(site.directory / "outside") == {"a/b.tif": "second"}
@@ -137,17 +135,15 @@ def test_damaged_or_possibly_delivered_file_is_reported_and_not_copied(site):
         site.send_file(file_id)
     (site.directory / f"store/{TENANT}/damaged/damaged").write_text("DAMAGED")
     site.run_releases("deliver", "--to", "inbox", exit_code=1)
-    # This is the state after a crash that directly follows each publication.
-    records = sorted(site.directory.glob("store/.crossflow/deliveries/*/*"))
-    assert [path.name for path in records] == ["kept.finished", "taken.finished"]
-    for path in records:
-        destination, _, name = path.read_text().splitlines()[0].rpartition("/")
-        path.with_suffix(".copy").write_text(json.dumps({"destination": destination, "path": name, "handle": 16 * "0"}))
-        path.unlink()
+    # This is the state after a crash that directly follows each publication, on a volume without whiteouts.
+    assert run_sql(site.fleet, "SELECT file_id FROM deliveries WHERE state = 'finished' ORDER BY 1") == ["kept", "taken"]
+    run_sql(site.fleet, f"UPDATE deliveries SET state = 'staged', queue = 'new', destination = '{site.inbox}',"
+                        " path = file_id, handle = '0' WHERE state = 'finished'")
     (site.inbox / "taken").unlink()
     result = site.run_command("releases", "deliver", "--to", "inbox", "kept", "taken", exit_code=1)
     assert "delivered kept" in result.stdout and "--again" in result.stderr
     assert read_tree(site.inbox) == {"kept": "kept"}
+    assert site.run_releases("deliver", "--to", "inbox", "--again", "taken") == ["taken"]
 
 
 def test_product_arrives_as_one_tree_with_one_event_after_a_webhook_outage(site, webhook):
@@ -201,10 +197,9 @@ def test_bucket_receives_real_names_with_the_credentials_of_its_tenant(site, req
     # MinIO leaves such an upload without parts if it is killed during the completion.
     response = minio.send_request(f"{BUCKET}/in/empty?uploads=", "--request", "POST")
     upload_id = re.search("<UploadId>(.*)</UploadId>", response)[1]
-    record_path = site.directory / f"store/.crossflow/deliveries/{TENANT}/0.copy"
-    record_path.parent.mkdir(parents=True, exist_ok=True)
     handle = f"{upload_id}\n{'0' * 64} {'0' * 32}\n"
-    record_path.write_text(json.dumps({"destination": f"s3://{BUCKET}/in", "path": "empty", "handle": handle}))
+    assert run_sql(site.fleet, f"UPDATE deliveries SET state = 'staged', destination = 's3://{BUCKET}/in', path = 'empty',"
+                               f" handle = '{handle}' WHERE file_id = '0' RETURNING file_id") == ["0"]
     records = site.read_json(*arguments, env=environment)
     assert len(records) == 5
     for record in records:
@@ -290,43 +285,27 @@ def test_webhook_is_throttled_and_its_url_stays_secret(site, webhook, monkeypatc
     assert "POST https://127.0.0.1" in result.stderr and "private" not in result.stderr
 
 
-def test_usage_index_follows_the_log_and_survives_damage(site):
+def test_usage_follows_the_log_and_its_index_is_rebuilt(site):
     for index in range(3):
         site.send_file(str(index))
         assert site.read_json("usage")[0]["file_count"] == index + 1
-    paths = sorted(site.directory.glob("store/.crossflow/usage/*/*"))
-    assert sorted(path.suffix for path in paths) == ["", ".0", ".hours", ".totals"]
-    for pattern in "index", "*.0", "*.hours", "*.totals":
-        for path in site.directory.glob(f"store/.crossflow/usage/*/{pattern}"):
-            path.write_bytes(path.read_bytes()[:-1] + b"?")
-        for options in [], ["--until", "0s"]:
-            assert site.read_json("usage", *options)[0]["file_count"] == 3
+    for index in range(300):
+        (site.inbox / str(index)).write_text("x")
+    site.source.send_files("--wait", site.inbox)
+    for _ in range(2):
+        wait_until(lambda: run_sql(site.fleet, "SELECT sequence FROM index_positions"))
+        site.ground.stop()
+        outputs = [site.read_json("usage", *options)[0]["file_count"] for options in ([], ["--until", "0s"])]
+        for table in "index_positions", "release_terms", "usage_totals":
+            run_sql(site.fleet, f"DELETE FROM {table}")
+        assert outputs == [303, 303] and site.read_json("usage")[0]["file_count"] == 303
+        site.ground.start()
 
 
-def test_compaction_frees_inodes_and_changes_no_answer(site):
-    def query_store():
-        commands = ["releases", "list"], ["releases", "list", "--since", "1h"], ["usage"]
-        outputs = [site.read_json(*command) for command in commands]
-        outputs[-1][0].pop("entitled_bytes")
-        return [*outputs, site.read_json("releases", "verify", "--ca", "keys/ca.crt")]
-
-    def compact_store(*options):
-        run_crossflow("releases", "compact", "--store", "store", *options, cwd=site.directory)
-        paths = [path for area in ("ledger", "marks", "history", "log")
-                 for path in site.directory.glob(f"store/.crossflow/{area}/*/*")]
-        return len({path.stat().st_ino for path in paths})
-
-    for index in range(10):
-        site.send_file(str(index))
-    expected_outputs = query_store()
-    assert compact_store() >= 40
-    assert compact_store("--older-than", "0s") == 4
-    shutil.rmtree(site.directory / "store/.crossflow/usage")
-    assert query_store() == expected_outputs
-    site.ground.stop()
-    site.ground.start()
-    site.send_file("later")
-    assert sorted(site.run_releases("deliver", "--to", "inbox")) == [*"0123456789", "later"]
+def test_scheduled_compaction_of_an_earlier_version_succeeds_and_changes_no_answer(site):
+    site.send_file("scene")
+    run_crossflow("releases", "compact", "--store", "store", "--older-than", "0s", cwd=site.directory)
+    assert site.run_releases("verify", "--ca", "keys/ca.crt") == ["scene"]
 
 
 def test_usage_and_metrics_give_the_entitled_bytes(site):
@@ -340,43 +319,6 @@ def test_usage_and_metrics_give_the_entitled_bytes(site):
     assert 0 < entitled_bytes <= float(re.search(r"tenant_entitled_bytes_total\{.*\} (.*)", metrics)[1])
     assert site.read_json("usage", "--until", "1h") == []
     assert "before its start" in site.run_command("usage", "--since", "1h", "--until", "2h", exit_code=2).stderr
-
-
-@pytest.mark.skipif(not PREVIOUS_BINARY.exists(), reason="the last release is not built; run scripts/build-released.sh")
-def test_deliveries_of_the_last_release_finish(fleet, request, monkeypatch):
-    monkeypatch.setenv("no_proxy", "*")
-    start_nodes = fleet.start_nodes
-
-    def start_previous_nodes():
-        fleet.nodes["ground"].binary = PREVIOUS_BINARY
-        start_nodes()
-
-    monkeypatch.setattr(fleet, "start_nodes", start_previous_nodes)
-    site, webhook = map(request.getfixturevalue, ["site", "webhook"])
-    arguments = "deliver", "--to", "inbox", *webhook.options
-    previous_command = PREVIOUS_BINARY, "releases", *arguments, "--store", "store", "--tenant", TENANT
-    site.send_file("finished")
-    subprocess.run(previous_command, cwd=site.directory, check=True)
-    for file_id in "published", "staged":
-        site.send_file(file_id)
-    webhook.status = 500
-    assert subprocess.run(previous_command, cwd=site.directory).returncode == 1
-    # This is the state after a crash that directly precedes the publication.
-    records = site.directory / "store/.crossflow/deliveries" / TENANT
-    (records / "staged.published").unlink()
-    handle = json.loads((records / "staged.copy").read_text())["handle"]
-    (site.inbox / "staged").rename(site.inbox / f".partial-{handle}")
-    site.send_file("logged")
-    site.ground.stop()
-    site.ground.binary = BINARY
-    site.ground.start()
-    site.send_file("new")
-
-    webhook.status = 204
-    assert sorted(site.run_releases(*arguments, "--remove-after", "0s")) == ["logged", "new", "published", "staged"]
-    assert read_tree(site.inbox) == {name: name for name in ["finished", "published", "staged", "logged", "new"]}
-    assert len({event["id"] for event in webhook.events}) == 5
-    assert os.listdir(site.directory / "store" / TENANT) == []
 
 
 class ProxyHandler(BaseHTTPRequestHandler):

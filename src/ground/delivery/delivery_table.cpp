@@ -144,7 +144,8 @@ Result<std::optional<DeliveryRow>> DeliveryTable::find_delivery(const CatalogRea
   return read_delivery(reader, {make_query(kFileCondition), {tenant_, file_id}});
 }
 
-Result<std::optional<DeliveryRow>> DeliveryTable::find_delivery(const CatalogReader& reader, std::int64_t sequence) const {
+Result<std::optional<DeliveryRow>> DeliveryTable::find_delivery(const CatalogReader& reader,
+                                                                std::int64_t sequence) const {
   return read_delivery(reader, {make_query("deliveries.sequence = $2"), {tenant_, sequence}});
 }
 

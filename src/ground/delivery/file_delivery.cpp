@@ -53,7 +53,8 @@ Result<> FileDelivery::discard_copy(const DeliveryCopy& copy) const {
 
 Result<> FileDelivery::discard_stale_copies(const CatalogReader& reader) const {
   for (const std::string& handle : targets_.destination->list_copies("")) {
-    const std::string_view digits = std::string_view(handle).substr(std::min(kCopyTagSize, handle.size()), kSequenceDigitCount);
+    const std::string_view digits =
+        std::string_view(handle).substr(std::min(kCopyTagSize, handle.size()), kSequenceDigitCount);
     std::int64_t sequence = 0;
     std::from_chars(digits.data(), digits.data() + digits.size(), sequence, 16);
     ASSIGN_OR_RETURN(const auto delivery, table_.find_delivery(reader, sequence));
@@ -95,8 +96,8 @@ Result<bool> FileDelivery::copy_file(DeliveryRow& delivery) {
       path = paths_.reserve_path(delivery.copy.path);
     }
     ++publication_count_;
-    Result<bool> result = is_stopping_ ? make_error(ErrorCode::Unavailable, "the process is stopping")
-                                       : publish_copy(delivery);
+    Result<bool> result =
+        is_stopping_ ? make_error(ErrorCode::Unavailable, "the process is stopping") : publish_copy(delivery);
     --publication_count_;
     if (result != true) return result;
   }
@@ -128,7 +129,8 @@ Result<bool> FileDelivery::stage_copy(DeliveryRow& delivery, const std::string& 
   } else {
     // The handle is recorded first, so that a later try finds what a crash leaves behind.
     if (destination.can_resume()) RETURN_IF_ERROR(discard_copy(earlier_copy));
-    ASSIGN_OR_RETURN(copy.handle, destination.start_copy(path, fmt::format("{}{:0{}x}", get_copy_tag(record), delivery.sequence, kSequenceDigitCount)));
+    ASSIGN_OR_RETURN(copy.handle, destination.start_copy(path, fmt::format("{}{:0{}x}", get_copy_tag(record),
+                                                                           delivery.sequence, kSequenceDigitCount)));
     const Result<bool> is_recorded = table_.set_state(delivery, DeliveryState::Waiting, copy);
     if (is_recorded != true) {
       std::ignore = discard_copy(copy);

@@ -245,8 +245,9 @@ class DirectoryDestination final : public Destination {
   std::vector<std::string> list_copies(const std::string& tag) override {
     // Otherwise each copy has a directory of its own.
     const bool is_shared = !is_foreign_entry(root_ + "/" + kSharedStagingName);
-    const FileDescriptor directory(is_shared ? ::open((root_ + "/" + kSharedStagingName).c_str(), kDirectoryFlags | O_NOFOLLOW)
-                                             : ::open(root_.c_str(), kDirectoryFlags));
+    const FileDescriptor directory(
+        is_shared ? ::open((root_ + "/" + kSharedStagingName).c_str(), kDirectoryFlags | O_NOFOLLOW)
+                  : ::open(root_.c_str(), kDirectoryFlags));
     std::vector<std::string> handles;
     if (!directory) return handles;
     const std::string prefix = get_plain_staged_name(tag);

@@ -1,5 +1,6 @@
-// A copy of a tenant's release log in the first store, for a tenant that can reach neither the catalog nor an API. It is
-// .crossflow/log/TENANT/head, and one record for each full page. Nothing else depends on it, and it follows the catalog.
+// A copy of a tenant's release log in the first store, for a tenant that can reach neither the catalog nor an API. It
+// is .crossflow/log/TENANT/head, and one record for each full page. Nothing else depends on it, and it follows the
+// catalog.
 #pragma once
 
 #include "ground/queries/exported_log.pb.h"
@@ -25,8 +26,8 @@ class LogExporter {
   Result<> export_logs(const CatalogReader& catalog, StoreSet& stores);
 
  private:
-  /// The epoch and the last sequence number of the head that this process has last read or written, by tenant. If it has
-  /// overwritten a later head, the catalog is ahead of this position, so the next pass repairs that.
+  /// The epoch and the last sequence number of the head that this process has last read or written, by tenant. If it
+  /// has overwritten a later head, the catalog is ahead of this position, so the next pass repairs that.
   std::map<std::string, std::pair<std::int64_t, std::int64_t>> positions_;
 };
 

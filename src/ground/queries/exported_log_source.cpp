@@ -37,16 +37,19 @@ class ExportedLogSource final : public ReleaseSource {
       std::int64_t& latest_sequence = sequences_[release->record.key.file.file_id];
       latest_sequence = std::max(latest_sequence, sequence);
     }
-    ASSIGN_OR_RETURN(auto release, sequences_.contains(key.file_id) ? read_entry(sequences_.at(key.file_id)) : std::nullopt);
+    ASSIGN_OR_RETURN(auto release,
+                     sequences_.contains(key.file_id) ? read_entry(sequences_.at(key.file_id)) : std::nullopt);
     if (release) return std::move(*release);
-    return make_error(ErrorCode::NotFound, R"(file ID "{}" of tenant "{}" has not been released)", key.file_id, tenant_);
+    return make_error(ErrorCode::NotFound, R"(file ID "{}" of tenant "{}" has not been released)", key.file_id,
+                      tenant_);
   }
 
   Result<std::string> read_usage(const std::optional<std::string>& /*tenant*/, Period period) override {
     std::vector<UsageSample> samples;
     RETURN_IF_ERROR(visit_releases({.period = period}, [&](std::int64_t sequence, const ReleaseInfo& release) {
       samples.push_back(make_usage_sample(sequence, to_unix_microseconds(release.accept_time),
-                                          to_unix_microseconds(release.release_time), static_cast<std::int64_t>(release.size)));
+                                          to_unix_microseconds(release.release_time),
+                                          static_cast<std::int64_t>(release.size)));
     }));
     UsageReport report;
     if (!samples.empty()) report.tenants.push_back({tenant_, compute_totals(samples)});
@@ -66,10 +69,13 @@ class ExportedLogSource final : public ReleaseSource {
     head.set_is_complete(!*text && store_->is_remote());  // A bucket has a head only after the first release.
     if (*text && !parse_checked_record(**text, head)) return make_damage_error(key);
     if (!head.is_complete()) {
-      return make_error(ErrorCode::Unavailable, "{} has no complete log of tenant {}; it needs 'crossflow tenant grant' and a running ground node",
-                        store_->get_location(), tenant_);
+      return make_error(
+          ErrorCode::Unavailable,
+          "{} has no complete log of tenant {}; it needs 'crossflow tenant grant' and a running ground node",
+          store_->get_location(), tenant_);
     }
-    if (head.epoch() != head_.epoch() || head.lineage_id() != head_.lineage_id() || head.last_sequence() < indexed_range_.second) {
+    if (head.epoch() != head_.epoch() || head.lineage_id() != head_.lineage_id() ||
+        head.last_sequence() < indexed_range_.second) {
       pages_.clear();
       sequences_.clear();
       indexed_range_ = {};
@@ -80,8 +86,10 @@ class ExportedLogSource final : public ReleaseSource {
   }
 
   [[nodiscard]] tl::unexpected<Error> make_damage_error(const std::string& key) const {
-    return make_error(ErrorCode::Corrupt, "{}/{}/{} is absent or damaged; the operator must remove the head beside it, and restart a ground node",
-                      store_->get_location(), kStoreStateDirectory, key);
+    return make_error(
+        ErrorCode::Corrupt,
+        "{}/{}/{} is absent or damaged; the operator must remove the head beside it, and restart a ground node",
+        store_->get_location(), kStoreStateDirectory, key);
   }
 
   Result<const Page*> load_page(std::int64_t index) {
@@ -100,11 +108,13 @@ class ExportedLogSource final : public ReleaseSource {
     ASSIGN_OR_RETURN(const Page* const page, load_page((sequence - 1) / kExportedPageSize));
     const auto index = static_cast<int>((sequence - 1) % kExportedPageSize);
     if (index < page->releases_size() && page->releases(index).manifest().empty()) return std::nullopt;
-    const Page::Release& entry = index < page->releases_size() ? page->releases(index) : Page::Release::default_instance();
+    const Page::Release& entry =
+        index < page->releases_size() ? page->releases(index) : Page::Release::default_instance();
     Result<LedgerRecord> record = parse_ledger_record(entry.manifest());
     if (!record || !record->release || std::cmp_greater_equal(entry.certificate_index(), page->certificates_size()))
       return make_damage_error(get_exported_key(tenant_, (sequence - 1) / kExportedPageSize));
-    record->release->certificate = to_bytes(as_byte_view(page->certificates(static_cast<int>(entry.certificate_index()))));
+    record->release->certificate =
+        to_bytes(as_byte_view(page->certificates(static_cast<int>(entry.certificate_index()))));
     return ListedRelease{std::move(*record), locations_[entry.store_id()]};
   }
 
@@ -119,14 +129,16 @@ class ExportedLogSource final : public ReleaseSource {
     return first * kExportedPageSize;
   }
 
-  Result<> visit_releases(const ReleaseFilter& filter, const std::function<void(std::int64_t, const ReleaseInfo&)>& visit) {
+  Result<> visit_releases(const ReleaseFilter& filter,
+                          const std::function<void(std::int64_t, const ReleaseInfo&)>& visit) {
     RETURN_IF_ERROR(read_head());
     ASSIGN_OR_RETURN(std::int64_t sequence, find_start_sequence(to_unix_microseconds(filter.period.start_time)));
     while (++sequence <= head_.last_sequence()) {
       ASSIGN_OR_RETURN(const auto listed, read_entry(sequence));
       if (!listed) continue;
       const ReleaseInfo& release = *listed->record.release;
-      if (release.release_time >= filter.period.start_time && release.release_time < filter.period.end_time && filter.matches_attributes(release))
+      if (release.release_time >= filter.period.start_time && release.release_time < filter.period.end_time &&
+          filter.matches_attributes(release))
         visit(sequence, release);
     }
     return {};
@@ -161,7 +173,10 @@ class ExportedLogSource final : public ReleaseSource {
     if (!has_same_lineage) positions.clear();
     for (auto& [tenant, position] : positions) {
       if (cursor.epoch() < head_.epoch())
-        position.set_sequence(tenant != tenant_ ? 0 : std::min(position.sequence(), find_retained_sequence(head_, cursor.lineage_id(), cursor.epoch())));
+        position.set_sequence(
+            tenant != tenant_
+                ? 0
+                : std::min(position.sequence(), find_retained_sequence(head_, cursor.lineage_id(), cursor.epoch())));
     }
     cursor.set_lineage_id(head_.lineage_id());
     cursor.set_epoch(std::max<std::int64_t>(head_.epoch(), 1));
@@ -170,7 +185,8 @@ class ExportedLogSource final : public ReleaseSource {
       positions[tenant_].set_sequence(sequence);
       positions[tenant_].set_start_sequence(head_.last_sequence());
     }
-    for (std::size_t count = 0; positions.contains(tenant_) && positions[tenant_].sequence() < head_.last_sequence(); ++count) {
+    for (std::size_t count = 0; positions.contains(tenant_) && positions[tenant_].sequence() < head_.last_sequence();
+         ++count) {
       page.has_more = count == query.max_count;
       if (page.has_more) break;
       const std::int64_t sequence = positions[tenant_].sequence() + 1;

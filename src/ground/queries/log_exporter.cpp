@@ -18,7 +18,8 @@ void add_release(Page& page, ListedRelease listed) {
   if (std::cmp_equal(release.certificate_index(), page.certificates_size())) page.add_certificates(certificate);
   release.set_manifest(encode_ledger_record(listed.record));
   release.set_store_id(static_cast<std::int64_t>(listed.record.store_index));
-  page.set_max_release_time(std::max(page.max_release_time(), to_unix_microseconds(listed.record.release->release_time)));
+  page.set_max_release_time(
+      std::max(page.max_release_time(), to_unix_microseconds(listed.record.release->release_time)));
 }
 
 /// Moves `head` into the epoch of `catalog`, and to the start of the first page that is not known to be current.
@@ -27,9 +28,11 @@ Result<> rewind_head(const CatalogReader& catalog, const std::string& tenant, He
   const std::int64_t epoch = head.epoch();
   if (lineage_id == catalog.get_lineage_id() && epoch > catalog.get_epoch())
     return make_error(ErrorCode::Unavailable, "the exported log of tenant {} is newer than the catalog", tenant);
-  ASSIGN_OR_RETURN(const auto rows,
-                   catalog.read_rows({"SELECT epochs.epoch, COALESCE(last_sequence, 0) FROM epochs LEFT JOIN cursor_limits"
-                                      " ON tenant = $1 AND cursor_limits.epoch = epochs.epoch", {tenant}}));
+  ASSIGN_OR_RETURN(
+      const auto rows,
+      catalog.read_rows({"SELECT epochs.epoch, COALESCE(last_sequence, 0) FROM epochs LEFT JOIN cursor_limits"
+                         " ON tenant = $1 AND cursor_limits.epoch = epochs.epoch",
+                         {tenant}}));
   head.clear_cursor_limits();
   for (const SqlRow& row : rows) (*head.mutable_cursor_limits())[row[0].get_integer()] = row[1].get_integer();
   head.clear_store_locations();
@@ -55,7 +58,8 @@ Result<std::int64_t> export_log(const CatalogReader& catalog, BlobStore& store, 
   page.clear_releases();
   for (std::int64_t page_count = 0; page_count < kMaxPageCount && !head.is_complete(); ++page_count) {
     const std::int64_t start = head.last_sequence();
-    ASSIGN_OR_RETURN(const auto rows, catalog.read_rows(CatalogReader::make_log_query(tenant, start, kExportedPageSize)));
+    ASSIGN_OR_RETURN(const auto rows,
+                     catalog.read_rows(CatalogReader::make_log_query(tenant, start, kExportedPageSize)));
     page.clear_certificates();
     for (const SqlRow& row : rows) {
       ASSIGN_OR_RETURN(ListedRelease release, catalog.parse_release(row));
@@ -64,7 +68,8 @@ Result<std::int64_t> export_log(const CatalogReader& catalog, BlobStore& store, 
     head.set_last_sequence(start + page.releases_size());
     head.set_is_complete(page.releases_size() < kExportedPageSize);
     if (head.is_complete()) break;
-    RETURN_IF_ERROR(store.replace_record(get_exported_key(tenant, start / kExportedPageSize), encode_checked_record(page)));
+    RETURN_IF_ERROR(
+        store.replace_record(get_exported_key(tenant, start / kExportedPageSize), encode_checked_record(page)));
     page.clear_releases();
   }
   RETURN_IF_ERROR(store.replace_record(get_exported_key(tenant, "head"), encode_checked_record(head)));
@@ -88,12 +93,14 @@ Result<> LogExporter::export_logs(const CatalogReader& catalog, StoreSet& stores
   std::erase_if(tenants, [](const std::string& tenant) { return !validate_tenant_name(tenant); });
   if (tenants.empty()) return {};
   Statements statements;
-  for (const std::string& tenant : tenants) statements.push_back({fmt::format("SELECT {}", kLastSequenceSql), {tenant}});
+  for (const std::string& tenant : tenants)
+    statements.push_back({fmt::format("SELECT {}", kLastSequenceSql), {tenant}});
   ASSIGN_OR_RETURN(const StatementResults results, catalog.run_read(std::move(statements)));
   std::vector<std::pair<std::string, std::int64_t>> jobs;
   for (std::size_t index = 0; index < tenants.size(); ++index) {
     const std::int64_t last_sequence = results[index].rows[0][0].get_integer();
-    if (positions_[tenants[index]] != std::pair(catalog.get_epoch(), last_sequence)) jobs.emplace_back(tenants[index], last_sequence);
+    if (positions_[tenants[index]] != std::pair(catalog.get_epoch(), last_sequence))
+      jobs.emplace_back(tenants[index], last_sequence);
   }
   if (jobs.empty()) return {};
   RETURN_IF_ERROR(check_presence(*store));

@@ -133,7 +133,8 @@ Result<std::unique_ptr<ReleaseSource>> open_release_source(const CatalogAddress&
   auto catalog = OpenCatalog::open(address, DatabaseAccess::Read);
   if (catalog) return std::make_unique<CatalogSource>(std::move(*catalog));
   if (options.socket_path && !options.catalog) return open_api_source(options);
-  return make_error(catalog.error().code, "{}{}", catalog.error().message, address.tenant_store ? "; a tenant needs --tenant" : "");
+  return make_error(catalog.error().code, "{}{}", catalog.error().message,
+                    address.tenant_store ? "; a tenant needs --tenant" : "");
 }
 
 }  // namespace crossflow

@@ -19,6 +19,7 @@ from typing import Any
 from urllib.parse import urlencode
 from xml.etree import ElementTree
 
+from catalog_access import run_sql
 from local_fleet import BINARY, TIMEOUT_S, LocalFleet, Response, find_free_port, link_nodes, run_crossflow, wait_until
 from minio_server import ACCESS_KEY_ID, BUCKET, SECRET_ACCESS_KEY, MinioServer
 
@@ -158,24 +159,14 @@ class Customer:
 
     def kill_during_delivery(self, target: Service | MinioServer) -> None:
         """Kills `target` directly after the deliver process has written a record, because both are usually idle."""
-        if self.fleet.catalog:  # Each delivery has a thread. No lost upload may need an operator.
-            thread_counts = [len(os.listdir(f"/proc/{self.deliverer.process.pid}/task"))]
+        def read_rows() -> list[str]:
+            return run_sql(self.fleet, f"SELECT state || ' ' || file_id FROM deliveries WHERE tenant = '{self.tenant}'")
 
-            def has_started_thread() -> bool:
-                thread_counts.append(len(os.listdir(f"/proc/{self.deliverer.process.pid}/task")))
-                return thread_counts[-1] > thread_counts[-2]
-
-            wait_until(has_started_thread, interval_s=0.001)
-            time.sleep(random.uniform(0, 0.02))
-            return target.kill_process()
-        directory = self.fleet.store_directory / ".crossflow/deliveries" / self.tenant
-        wait_until(directory.exists)
-        previous_time_ns = directory.stat().st_mtime_ns
-        wait_until(lambda: directory.stat().st_mtime_ns != previous_time_ns, interval_s=0.001)
+        previous_rows = read_rows()
+        wait_until(lambda: read_rows() != previous_rows, interval_s=0.001)
         target.kill_process()
         if isinstance(target, MinioServer):  # Only a publication that is in progress can lose its upload.
-            paths = [path for path in directory.glob("*.copy") if not path.with_suffix(".finished").exists()]
-            self.interrupted_ids |= {path.stem for path in paths if not path.with_suffix(".published").exists()}
+            self.interrupted_ids |= {row.split()[1] for row in read_rows() if row.startswith("staged")}
 
 
 def start_minio(minio: MinioServer) -> None:

@@ -1,0 +1,85 @@
+"""Direct access to the catalog of a fleet whose first store is its store_directory, on either database."""
+
+import sqlite3
+import subprocess
+from collections.abc import Iterator
+from contextlib import closing, contextmanager
+from pathlib import Path
+
+from local_fleet import LocalFleet, wait_until
+
+PSQL_COMMAND = ["psql", "--no-psqlrc", "--quiet", "--no-align", "--tuples-only", "--set=ON_ERROR_STOP=1"]
+
+
+def find_sqlite_path(fleet: LocalFleet) -> Path | None:
+    if fleet.catalog.startswith("postgresql:"):
+        return None
+    pointer_path = fleet.store_directory / ".crossflow/catalog"
+    wait_until(pointer_path.exists)
+    return fleet.store_directory / pointer_path.read_text().splitlines()[1]
+
+
+def run_sql(fleet: LocalFleet, sql: str, postgres_sql: str | None = None) -> list[str]:
+    """Returns the first column. `postgres_sql` replaces `sql` for that database."""
+    if path := find_sqlite_path(fleet):
+        with closing(sqlite3.connect(path, timeout=60, isolation_level=None)) as connection:
+            return [str(row[0]) for row in connection.execute(sql)]
+    return subprocess.check_output([*PSQL_COMMAND, "-c", postgres_sql or sql, fleet.catalog], text=True).splitlines()
+
+
+def read_documents(fleet: LocalFleet, prefix: str) -> list[bytes]:
+    source = f"FROM documents WHERE name LIKE '{prefix}%' ORDER BY name"
+    return list(map(bytes.fromhex, run_sql(fleet, f"SELECT hex(body) {source}", f"SELECT encode(body, 'hex') {source}")))
+
+
+@contextmanager
+def refuse_rows(fleet: LocalFleet, table: str, operation: str, column: str, value: str) -> Iterator[None]:
+    """Fails each INSERT or UPDATE that gives `column` of `table` the text `value`."""
+    run_sql(fleet, f"CREATE TRIGGER refusal BEFORE {operation} ON {table} WHEN NEW.{column} = '{value}'"
+                   " BEGIN SELECT RAISE(ABORT, 'refused'); END",
+            f"ALTER TABLE {table} ADD CONSTRAINT refusal CHECK ({column} <> '{value}') NOT VALID")
+    yield
+    run_sql(fleet, "DROP TRIGGER refusal", f"ALTER TABLE {table} DROP CONSTRAINT refusal")
+
+
+@contextmanager
+def lock_catalog(fleet: LocalFleet) -> Iterator[None]:
+    """Makes each write wait."""
+    if path := find_sqlite_path(fleet):
+        with closing(sqlite3.connect(path, timeout=60, isolation_level=None)) as connection:
+            connection.execute("BEGIN IMMEDIATE")
+            yield
+        return
+    with subprocess.Popen([*PSQL_COMMAND, fleet.catalog], stdin=subprocess.PIPE, stdout=subprocess.PIPE) as process:
+        assert process.stdin and process.stdout
+        process.stdin.write(b"BEGIN; LOCK documents, claims, deliveries IN EXCLUSIVE MODE; SELECT 1;\n")
+        process.stdin.flush()
+        process.stdout.readline()
+        yield
+
+
+def back_up_catalog(fleet: LocalFleet) -> None:
+    backup_path = fleet.directory / "catalog-backup"
+    if path := find_sqlite_path(fleet):
+        with closing(sqlite3.connect(path, timeout=60)) as source, closing(sqlite3.connect(backup_path)) as backup:
+            source.backup(backup)
+    else:
+        subprocess.run(["pg_dump", "--format=custom", "--file", backup_path, fleet.catalog], check=True)
+
+
+def remove_catalog(fleet: LocalFleet) -> None:
+    if path := find_sqlite_path(fleet):
+        for old_path in path.parent.glob(path.name + "*"):
+            old_path.unlink()
+    else:
+        run_sql(fleet, "DROP SCHEMA public CASCADE; CREATE SCHEMA public")
+
+
+def restore_catalog(fleet: LocalFleet) -> None:
+    """No process may use the catalog."""
+    remove_catalog(fleet)
+    backup_path = fleet.directory / "catalog-backup"
+    if path := find_sqlite_path(fleet):
+        backup_path.rename(path)
+    else:
+        subprocess.run(["pg_restore", "--single-transaction", "--dbname", fleet.catalog, backup_path], check=True)
