@@ -83,11 +83,8 @@ class Node:
 
     def write_configuration(self) -> Path:
         settings = dict(self.settings)
-        if self.binary in (None, BINARY) and settings.get("store", {}).get("locations"):
-            if self.catalog != "sqlite":
-                settings["store"] = {"catalog": self.catalog} | settings["store"]
-            elif str(settings["store"]["locations"][0]).startswith("s3://"):  # The default would serve only one node.
-                settings["store"] = {"catalog": "catalog.sqlite"} | settings["store"]
+        if self.catalog != "sqlite" and self.binary in (None, BINARY) and settings.get("store", {}).get("locations"):
+            settings["store"] = {"catalog": self.catalog} | settings["store"]
         lines = (f"{key} = {format_toml_value(value)}\n" for key, value in settings.items())
         self.configuration_path.write_text("".join(lines))
         return self.configuration_path
@@ -198,6 +195,11 @@ class LocalFleet:
     def start_nodes(self) -> None:
         with ThreadPoolExecutor() as executor:
             list(executor.map(Node.start, [node for node in self.nodes.values() if not node.process]))
+
+    def get_catalog_path(self) -> Path:
+        """Returns the default SQLite file, once a ground node has created it."""
+        (path,) = self.directory.glob("catalog-*.sqlite")
+        return path
 
     def get_release_path(self, transfer: Any) -> Path:
         return Path(self.store_directory, transfer["tenant"], transfer["file_id"], transfer["name"])

@@ -114,7 +114,7 @@ def test_tenant_reads_only_its_own_releases_through_the_socket(site, fleet):
     if not site.postgres:  # That server trusts every local user.
         assert "scene" in run_as_tenant(f"{program} releases list --store store --tenant {TENANT}").stdout
         assert "--socket" in run_as_tenant(f"./{BINARY.name} releases list --store store --tenant {TENANT}").stderr
-        assert run_as_tenant("cat store/.crossflow/catalog.sqlite-wal").returncode != 0
+        assert run_as_tenant(f"cat {next(site.directory.glob('catalog-*-wal'))}").returncode != 0
 
 
 def test_token_admits_a_tenant_to_its_own_releases_until_it_is_removed(site, monkeypatch):
@@ -164,7 +164,7 @@ def test_cursor_and_delivery_continue_after_a_restart_of_the_catalog(site):
 def test_delivery_that_follows_waits_for_a_catalog_that_is_down_at_its_start(site):
     site.send_file("scene")
     site.ground.stop()
-    path = site.directory / "store/.crossflow/catalog.sqlite"
+    path = next(site.directory.glob("catalog-*.sqlite"), None)
     site.postgres.kill_process() if site.postgres else path.rename(site.directory / "absent")
     arguments = "releases", "deliver", "--follow", "--json", "--tenant", TENANT, "--to", "inbox"
     with run_in_background(site, *arguments, stderr=subprocess.PIPE) as process:
@@ -177,7 +177,7 @@ def test_delivery_that_follows_waits_for_a_catalog_that_is_down_at_its_start(sit
 def test_restore_of_a_backup_repeats_later_deliveries_and_omits_nothing(site, webhook, monkeypatch):  # noqa: F811
     """Follows docs/catalog.md."""
     monkeypatch.setenv("no_proxy", "*")
-    path, deliver = site.directory / "store/.crossflow/catalog.sqlite", ("deliver", "--to", "inbox", *webhook.options)
+    path, deliver = next(site.directory.glob("catalog-*.sqlite"), None), ("deliver", "--to", "inbox", *webhook.options)
     site.send_file("before")
     assert site.run_releases(*deliver) == ["before"]
     if site.postgres:
@@ -195,7 +195,7 @@ def test_restore_of_a_backup_repeats_later_deliveries_and_omits_nothing(site, we
         options = "--clean", "--if-exists", "--single-transaction", "--dbname", site.postgres.uri
         site.postgres.run_program("pg_restore", *options, "catalog.dump")
     else:
-        for old_path in path.parent.glob("catalog.sqlite*"):
+        for old_path in path.parent.glob(f"{path.name}*"):
             old_path.unlink()
         shutil.copy(site.directory / "backup", path)
     site.ground.start()

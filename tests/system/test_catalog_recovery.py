@@ -35,7 +35,7 @@ class Site:
         self.grounds = []
         for index, store in enumerate(self.stores):
             store.mkdir()
-            settings = {"locations": self.stores, "catalog": catalog}
+            settings = {"locations": self.stores} | ({"catalog": catalog} if catalog else {})
             self.grounds.append(fleet.add_node(f"ground-{index}", "ground", store=settings))
             link_nodes(station, self.grounds[-1], 1000)
         self.file_count = 0
@@ -158,7 +158,7 @@ def test_lost_catalog_is_rebuilt_only_by_a_command(fleet, sqlite_site):
     with site.run_load():
         remove_database(fleet)
         for ground in site.grounds:
-            site.wait_for_fault(ground, "another catalog")
+            site.wait_for_fault(ground, "an adoption rebuilds it")
         adopt_stores(site.grounds[1])
 
 
@@ -196,12 +196,70 @@ def test_new_files_avoid_an_unmounted_store(fleet, sqlite_site):
         site.wait_for_receipts(100)
         site.stop_grounds()
         fleet.start_nodes()
+        site.wait_for_receipts(100)
+        site.stop_grounds()
+        copy_database(fleet.directory / "catalog.db", fleet.directory / "backup.db")
+        (fleet.directory / "catalog.db-wal").unlink(missing_ok=True)
+        shutil.copy(fleet.directory / "backup.db", fleet.directory / "catalog.db")  # The inode stays.
+        fleet.start_nodes()
         site.wait_for_fault(site.grounds[0], "crossflow store skip")
         output = run_crossflow("store", "skip", "--socket", site.grounds[0].socket_path).stdout
         assert output == f"Skipped {site.stores[0]} until it works again\n"
         site.wait_for_receipts(100)
         assert list(site.stores[0].iterdir()) == []
         (fleet.directory / "unmounted").rename(site.stores[0])
+
+
+def test_restarted_database_server_does_not_wait_for_a_store(fleet):
+    with PostgresServer() as server:
+        site = Site(fleet, server.uri)
+        with site.run_load():
+            with site.tenant_lock:
+                site.stores[0].rename(fleet.directory / "unmounted")
+            server.kill_process()
+            server.start_process()
+            site.wait_for_receipts(100)
+            (fleet.directory / "unmounted").rename(site.stores[0])
+
+
+def create_default_site(fleet):
+    """The state directories have different parents."""
+    site = Site(fleet, None)
+    for index, ground in enumerate(site.grounds):
+        (fleet.directory / f"disk-{index}").mkdir()
+        ground.settings["state_directory"] = f"disk-{index}/state"
+        ground.socket_path = fleet.directory / f"disk-{index}/state/api.sock"
+        ground.catalog = "sqlite"
+    return site
+
+
+def test_ground_nodes_share_a_default_catalog_that_outlasts_their_state(fleet):
+    site = create_default_site(fleet)
+    with site.run_load():
+        (path,) = fleet.directory.glob("**/*.sqlite")
+        assert path.parent.name.startswith("disk-")
+        for ground in site.grounds:
+            ground.stop(signal.SIGKILL)
+            shutil.rmtree(ground.socket_path.parent)
+        fleet.start_nodes()
+        site.wait_for_receipts()
+        assert [ground.get_faults().get("store") for ground in site.grounds] == [None, None]
+        assert list(fleet.directory.glob("**/*.sqlite")) == [path]
+
+
+def test_machine_without_the_default_catalog_is_refused_until_it_rebuilds_it(fleet):
+    site = create_default_site(fleet)
+    with site.run_load():
+        site.stop_grounds()
+        for disk in fleet.directory.glob("disk-*"):
+            shutil.rmtree(disk)
+            disk.mkdir()
+        fleet.start_nodes()
+        for ground in site.grounds:
+            site.wait_for_fault(ground, "on several machines, set store.catalog to a PostgreSQL URI")
+        assert not list(fleet.directory.glob("**/*.sqlite"))
+        adopt_stores(site.grounds[1])
+        wait_until(lambda: not site.grounds[0].get_faults())
 
 
 def test_nothing_is_acknowledged_or_lost_while_the_database_is_down(fleet):
@@ -274,18 +332,3 @@ def test_node_without_its_volume_cannot_replace_the_store_of_the_others(fleet, s
         wait_for_refused_adoption(site.grounds[1])
 
 
-@pytest.mark.parametrize("has_catalog", [False, True])
-def test_store_is_refused_after_its_catalog_setting_changes(fleet, has_catalog):
-    fleet.catalog = ""
-    settings = [{"locations": [fleet.store_directory]}]
-    settings.insert(0 if has_catalog else 1, settings[0] | {"catalog": fleet.directory / "catalog.db"})
-    ground = fleet.add_node("ground", "ground", store=settings[0])
-    ground.start()
-    wait_until(lambda: ground.send_request("GET", "/v1/stores").json["stores"][0]["id"])
-    ground.stop()
-    paths = set(Path(fleet.store_directory).rglob("*"))
-    ground.settings["store"] = settings[1]
-    ground.start()
-    expected = "has a catalog, which store.catalog must name" if has_catalog else "which has no catalog"
-    wait_until(lambda: expected in run_crossflow("store", "show", "--socket", ground.socket_path).stdout)
-    assert set(Path(fleet.store_directory).rglob("*")) == paths

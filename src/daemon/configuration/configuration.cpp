@@ -85,22 +85,15 @@ void read_api(ConfigurationTable& root, NodeConfiguration& configuration) {
   }
 }
 
-/// Every node of a machine finds a file in the first store. A bucket cannot hold one, so it then serves only this node.
-std::string get_default_catalog(const NodeConfiguration& configuration) {
-  const std::vector<std::string>& locations = configuration.store.locations;
-  const bool has_directory = !locations.empty() && locations.front().find("://") == std::string::npos;
-  return (has_directory ? locations.front() + "/.crossflow" : configuration.state_directory) + "/catalog.sqlite";
-}
-
-void read_store(ConfigurationTable& table, NodeConfiguration& configuration) {
-  StoreSettings& store = configuration.store;
+void read_store(ConfigurationTable& table, StoreSettings& store) {
   table.require_keys({"locations"});
   for (const std::string& location : table.get_strings("locations").value_or(std::vector<std::string>())) {
     store.locations.push_back(location.find("://") == std::string::npos ? table.resolve_path(location) : location);
   }
-  store.catalog = table.get_string("catalog").value_or(get_default_catalog(configuration));
-  if (store.catalog.empty()) table.reject_key("catalog", "expected the path of an SQLite file or a postgresql:// URI");
-  if (store.catalog.find("://") == std::string::npos) store.catalog = table.resolve_path(store.catalog);
+  if (const std::optional<std::string> catalog = table.get_string("catalog")) {
+    if (catalog->empty()) table.reject_key("catalog", "expected the path of an SQLite file or a postgresql:// URI");
+    store.catalog = catalog->find("://") == std::string::npos ? table.resolve_path(*catalog) : *catalog;
+  }
   store.lease_duration = table.get_duration("lease_hours", 1h, 0.01, 100'000);
 }
 
@@ -229,7 +222,7 @@ void read_root(ConfigurationTable& root, NodeConfiguration& configuration, Netwo
   read_api(root, configuration);
   for (const std::string& path : root.get_strings("protected_paths").value_or(std::vector<std::string>()))
     configuration.protected_paths.push_back(root.resolve_path(path));
-  root.read_table("store", [&](ConfigurationTable& table) { read_store(table, configuration); });
+  root.read_table("store", [&](ConfigurationTable& table) { read_store(table, configuration.store); });
   root.read_tables("watch", [&](ConfigurationTable& table) { read_watch(table, configuration); });
   read_watch_completion(root, configuration.watches);
   root.read_table("operations", [&](ConfigurationTable& table) { read_operations(table, configuration); });

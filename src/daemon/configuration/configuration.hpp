@@ -21,7 +21,7 @@ struct ApiSettings {
 
 struct StoreSettings {
   std::vector<std::string> locations;
-  std::string catalog;  ///< The absolute path of an SQLite file, or a PostgreSQL URI.
+  std::string catalog;  ///< The absolute path of an SQLite file, a PostgreSQL URI, or empty for the default.
   std::optional<Duration> lease_duration;
   bool may_create_directories = false;  ///< Otherwise a missing directory counts as a volume that is not mounted.
 };

@@ -112,6 +112,15 @@ KnownStores CatalogGuard::combine_known_stores() const {
   return known;
 }
 
+Result<> CatalogGuard::prepare_database(const KnownStores& known, WallTime now, bool is_adoption) {
+  ASSIGN_OR_RETURN(const bool exists, settings_.find_database ? settings_.find_database() : true);
+  if (exists) return {};
+  const Result<> result = is_adoption ? Result<>() : recovery_.check_new_stores(known, now);
+  if (result) return settings_.create_database(is_adoption);
+  // Another node may have created the catalog and the stores meanwhile.
+  return settings_.find_database() == true ? Result<>() : result;
+}
+
 auto CatalogGuard::refresh_state() -> Result<StatePointer> {
   std::unique_lock lock(mutex_);
   const KnownStores known = combine_known_stores();
@@ -119,9 +128,8 @@ auto CatalogGuard::refresh_state() -> Result<StatePointer> {
   const std::uint64_t urgent_count = urgent_count_;
   needs_check_ = false;
   lock.unlock();
-  Result<CatalogState> state = recovery_.open_catalog(known, now);
-  if (!state && state.error().code == ErrorCode::NotFound && settings_.create_database)
-    state = settings_.create_database().and_then([&] { return recovery_.open_catalog(known, now); });
+  const Result<CatalogState> state =
+      prepare_database(known, now, /*is_adoption=*/false).and_then([&] { return recovery_.open_catalog(known, now); });
   lock.lock();
   ++version_;
   compared_urgent_count_ = urgent_count;
@@ -134,7 +142,10 @@ auto CatalogGuard::refresh_state() -> Result<StatePointer> {
   fault_.reset();
   state_ = std::make_shared<const CatalogState>(*state);
   KnownStores heads;
-  for (const StoreRow& row : state->stores) heads[row.identity] = std::move(heads_[row.identity]);
+  for (const StoreRow& row : state->stores) {
+    heads[row.identity] = std::move(heads_[row.identity]);
+    if (row.is_skipped(state->epoch)) selector_.set_usable(row.identity.index, false);
+  }
   heads_ = std::move(heads);
   return state_;
 }
@@ -179,7 +190,7 @@ Result<> CatalogGuard::check_store(std::size_t store_index) {
   Result<> result = crossflow::check_store(database_, *settings_.locations[store_index].store,
                                            (*state)->stores[store_index], latest_entry, /*answers_challenge=*/true);
   if (result && (*state)->stores[store_index].is_skipped((*state)->epoch)) {
-    result = record_epoch(database_, settings_.locations[store_index], **state, store_index);
+    result = recover_skipped_store(database_, settings_.locations[store_index], **state, store_index);
     request_check();
   }
   set_store_fault(store_index, result);
@@ -313,6 +324,7 @@ Result<std::vector<std::string>> CatalogGuard::adopt_stores(std::optional<std::s
   const KnownStores known = combine_known_stores();
   const WallTime now = wall_time_;
   lock.unlock();
+  RETURN_IF_ERROR(prepare_database(known, now, /*is_adoption=*/true));
   ASSIGN_OR_RETURN(const auto indices,
                    recovery_.adopt_stores(store_index, may_create, known, now, settings_.challenge_duration));
   RETURN_IF_ERROR(refresh_state());

@@ -10,8 +10,9 @@ namespace crossflow {
 struct CatalogSettings {
   std::shared_ptr<Database> database;
   std::vector<CatalogLocation> locations;  ///< At least one.
-  /// Optional. Creates the database if it is absent, which a transaction reports as NotFound.
-  std::function<Result<>()> create_database;
+  /// Both are optional. An absent database is created only for a new fleet, or for an adoption.
+  std::function<Result<bool>()> find_database;
+  std::function<Result<>(bool is_adoption)> create_database;
   /// Monotonic. No invariant depends on it.
   Clock read_clock = TimePoint::clock::now;
   /// Another node's session is closed once it has blocked a file for this long.
@@ -95,7 +96,8 @@ class CatalogGuard {
 
   /// Requires mutex_.
   [[nodiscard]] KnownStores combine_known_stores() const;
-  /// Requires open_mutex_.
+  /// These require open_mutex_.
+  Result<> prepare_database(const KnownStores& known, WallTime now, bool is_adoption);
   Result<StatePointer> refresh_state();
   /// These require the slot's mutex.
   Result<> verify_store(const CatalogState& state, std::size_t store_index);

@@ -13,13 +13,14 @@ Result<CatalogState> read_catalog_state(Database& database) {
   ASSIGN_OR_RETURN(
       const StatementResults results,
       database.run_read(
-          {{"SELECT epoch, claim_number, incarnation = get_incarnation(), is_recovered FROM catalog_state"},
+          {{"SELECT epoch, claim_number, incarnation = get_incarnation(), is_recovered,"
+            " complete_history_id = get_history_id() FROM catalog_state"},
            {"SELECT store_id, generation, creation_time_ms, identity_id, lineage_id, location, state = 'active',"
             " adoption_epoch, recorded_epoch, imported_epoch, is_challenged FROM stores ORDER BY store_id"}}));
   if (results[0].rows.empty()) return make_error(ErrorCode::Corrupt, "the table catalog_state is empty");
   const SqlRow& columns = results[0].rows[0];
   CatalogState state{columns[0].get_unsigned(), columns[1].get_unsigned(), columns[2].get_integer() != 0,
-                     columns[3].get_integer() != 0};
+                     columns[3].get_integer() != 0, columns[4].get_integer() != 0};
   for (const SqlRow& row : results[1].rows) {
     const auto index = static_cast<std::uint32_t>(state.stores.size());
     if (row[0].get_unsigned() != index) return make_error(ErrorCode::Corrupt, "the table stores lacks store {}", index);
@@ -37,6 +38,13 @@ Result<CatalogState> read_catalog_state(Database& database) {
 
 Statement make_epoch_assertion(std::uint64_t epoch) {
   return make_assertion("SELECT epoch = $1 AND incarnation = get_incarnation() FROM catalog_state", {epoch});
+}
+
+Result<> write_in_epoch(Database& database, std::uint64_t epoch, Statement statement) {
+  const TransactionResult results = database.run_write({make_epoch_assertion(epoch), std::move(statement)});
+  if (results) return {};
+  if (results.error().code != ErrorCode::Conflict) return tl::make_unexpected(Error(results.error()));
+  return make_error(ErrorCode::Unavailable, "epoch {} of the catalog has ended", epoch);
 }
 
 Statement make_store_update(const StoreRow& store) {

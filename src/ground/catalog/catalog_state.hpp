@@ -19,8 +19,8 @@ struct StoreRow {
   std::uint64_t imported_epoch = 0;
   bool is_challenged = false;
 
-  /// An operator has let the recovery of `epoch` go on without the store, and the store has not returned since.
-  [[nodiscard]] bool is_skipped(std::uint64_t epoch) const { return imported_epoch == epoch && recorded_epoch < epoch; }
+  /// The recovery of `epoch` has gone on without the store, and the store has not returned since.
+  [[nodiscard]] bool is_skipped(std::uint64_t epoch) const { return imported_epoch < epoch; }
   /// An operator has adopted the store since this session, so it may lack the session's entries and content.
   [[nodiscard]] bool may_lack_session(std::uint64_t session_id) const;
 };
@@ -30,12 +30,15 @@ struct CatalogState {
   std::uint64_t claim_number = 0;
   bool has_same_incarnation = false;  ///< Otherwise the database may have lost transactions since the epoch began.
   bool is_recovered = false;
+  bool is_complete = false;      ///< It has lost no claim, so its recovery does not need every store.
   std::vector<StoreRow> stores;  ///< By index.
 };
 
 Result<CatalogState> read_catalog_state(Database& database);
 /// Returns a statement that fails its transaction with Conflict unless `epoch` is current, in its own incarnation.
 Statement make_epoch_assertion(std::uint64_t epoch);
+/// Fails with Unavailable if `epoch` has ended.
+Result<> write_in_epoch(Database& database, std::uint64_t epoch, Statement statement);
 /// Returns a statement that inserts `store`, or replaces its row.
 Statement make_store_update(const StoreRow& store);
 

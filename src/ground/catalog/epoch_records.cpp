@@ -80,6 +80,18 @@ Result<std::optional<EpochRecord>> read_latest_epoch_record(BlobStore& store) {
   return record;
 }
 
+Result<std::optional<std::string>> read_catalog_pointer(BlobStore& store) {
+  ASSIGN_OR_RETURN(const auto record, store.read_record(kCatalogLocationKey));
+  if (!record) return std::nullopt;
+  std::string_view text = *record;
+  take_field(text, '\n');
+  return std::string(take_field(text, '\n'));
+}
+
+std::string encode_catalog_pointer(std::size_t store_index, const std::string& catalog_location) {
+  return fmt::format("store {}\n{}\n", store_index, catalog_location);
+}
+
 Result<> write_epoch_record(BlobStore& store, const EpochRecord& record, const std::string& catalog_location,
                             bool may_create) {
   const auto create_record = [&](const std::string& key, std::string_view text) {
@@ -100,7 +112,7 @@ Result<> write_epoch_record(BlobStore& store, const EpochRecord& record, const s
   if (!latest || latest->epoch != record.epoch || latest->nonce != record.nonce)
     return make_error(ErrorCode::Unavailable, "another recovery has superseded that of epoch {}", record.epoch);
   RETURN_IF_ERROR(store.sync_records(kEpochArea));
-  const std::string pointer = fmt::format("store {}\n{}\n", record.store_index, catalog_location);
+  const std::string pointer = encode_catalog_pointer(record.store_index, catalog_location);
   ASSIGN_OR_RETURN(const auto stored_pointer, store.read_record(kCatalogLocationKey));
   if (stored_pointer && stored_pointer != pointer) RETURN_IF_ERROR(store.remove_record(kCatalogLocationKey));
   if (stored_pointer != pointer) RETURN_IF_ERROR(create_record(kCatalogLocationKey, pointer));

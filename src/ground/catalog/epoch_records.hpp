@@ -25,6 +25,9 @@ Result<bool> has_catalog_store(BlobStore& store);
 Result<std::uint64_t> find_latest_epoch(BlobStore& store);
 /// Returns nullopt for a location without a store, and for one whose creation is incomplete.
 Result<std::optional<EpochRecord>> read_latest_epoch_record(BlobStore& store);
+/// Returns the location that kCatalogLocationKey names.
+Result<std::optional<std::string>> read_catalog_pointer(BlobStore& store);
+std::string encode_catalog_pointer(std::size_t store_index, const std::string& catalog_location);
 /// An absent store needs `may_create`. After a success, no session of an earlier epoch can start in the store.
 Result<> write_epoch_record(BlobStore& store, const EpochRecord& record, const std::string& catalog_location,
                             bool may_create);

@@ -13,15 +13,55 @@ namespace {
 /// An epoch's claim numbers start at the epoch shifted by this.
 constexpr int kClaimSequenceBits = 40;
 constexpr std::size_t kMaxStoreThreadCount = 8;
+/// The recovery of a complete catalog skips a store that needs longer for its epoch record.
+constexpr Duration kProbeTimeout = 3s;
 
-constexpr char kUnclosedSessionQuery[] =
-    "SELECT node_id, session_id, nonce FROM sessions WHERE store_id = $1 AND state <> 'closed' AND session_id < $2";
+constexpr char kLossRecording[] = "UPDATE catalog_state SET complete_history_id = ''";
 
 Result<> check_identity(const KnownStores& known, const StoreIdentity& identity) {
   if (check_store_identity(known, identity)) return {};
   if (std::ranges::any_of(known, [](const auto& entry) { return entry.first.count != kMaxStoreCount; }))
     return make_error(ErrorCode::Conflict, "the fleet delivers into a store that has no catalog");
   return check_store_identity(known, identity);
+}
+
+Result<> import_store(Database& database, const CatalogLocation& location, const CatalogState& state,
+                      std::size_t store_index) {
+  BlobStore& store = *location.store;
+  const std::uint64_t end_session_id = state.epoch << kSessionSequenceBits;
+  ASSIGN_OR_RETURN(const StatementResults results,
+                   database.run_read({{"SELECT 1 FROM stores WHERE store_id = $1 AND imported_epoch < $2",
+                                       {store_index, state.epoch}},
+                                      {"SELECT node_id, session_id, nonce, state FROM sessions WHERE store_id = $1"
+                                       " AND session_id < $2",
+                                       {store_index, end_session_id}}}));
+  if (results[0].rows.empty()) return {};
+  RETURN_IF_ERROR(record_epoch(database, location, state, store_index));
+  // In the order of their IDs, so that a rebuilt release log is roughly in the order of time.
+  std::map<std::uint64_t, SessionName> sessions;
+  ASSIGN_OR_RETURN(const auto listed_sessions, list_sessions(store));
+  for (const SessionName& session : listed_sessions) {
+    if (get_session_id(session) < end_session_id) sessions[get_session_id(session)] = session;
+  }
+  for (const SqlRow& session : results[1].rows) {
+    sessions[session[1].get_unsigned()] = parse_session_name(session);
+    if (session[3] != "fenced") sessions.erase(session[1].get_unsigned());
+  }
+  SessionCloser closer(database, store, state.stores[store_index], state.epoch);
+  for (const auto& [id, session] : sessions) RETURN_IF_ERROR(closer.import_session(session));
+  return write_in_epoch(database, state.epoch,
+                        {"UPDATE stores SET imported_epoch = $1 WHERE store_id = $2", {state.epoch, store_index}});
+}
+
+Result<> close_earlier_sessions(Database& database, BlobStore& store, const CatalogState& state,
+                                std::size_t store_index) {
+  SessionCloser closer(database, store, state.stores[store_index], state.epoch);
+  ASSIGN_OR_RETURN(const auto rows,
+                   database.read_rows({"SELECT node_id, session_id, nonce FROM sessions"
+                                       " WHERE store_id = $1 AND state <> 'closed' AND session_id < $2",
+                                       {store_index, state.epoch << kSessionSequenceBits}}));
+  for (const SqlRow& row : rows) RETURN_IF_ERROR(closer.close_session(parse_session_name(row)));
+  return {};
 }
 
 }  // namespace
@@ -51,7 +91,8 @@ Result<> check_store(Database& database, BlobStore& store, const StoreRow& row, 
     database.refresh_primary();
     // A superseded catalog must neither answer queries nor commit into the stores that lack the later record.
     std::ignore =
-        database.run_write({{"UPDATE catalog_state SET is_recovered = 0, incarnation = '' WHERE epoch <= $1"
+        database.run_write({{"UPDATE catalog_state SET is_recovered = 0, incarnation = '', complete_history_id = ''"
+                             " WHERE epoch <= $1"
                              " AND incarnation <> '' AND NOT EXISTS"
                              " (SELECT 1 FROM epochs WHERE epoch = $1 AND nonce = $2)",
                              {record->epoch, record->nonce}}});
@@ -82,11 +123,16 @@ Result<> record_epoch(Database& database, const CatalogLocation& location, const
   if (rows.empty()) return make_error(ErrorCode::Unavailable, "the catalog has lost epoch {}", state.epoch);
   const EpochRecord record{state.epoch, rows[0][0].get_unsigned(), state.stores, store_index};
   const bool may_create = state.stores[store_index].recorded_epoch == 0;
-  RETURN_IF_ERROR(write_epoch_record(*location.store, record, location.catalog_location, may_create));
-  const TransactionResult results =
-      database.run_write({make_epoch_assertion(state.epoch),
-                          {"UPDATE stores SET recorded_epoch = $1 WHERE store_id = $2", {state.epoch, store_index}}});
-  return results ? Result<>() : make_error(ErrorCode::Unavailable, "{}", results.error().message);
+  const std::string pointer = location.catalog_location.empty() ? database.get_name() : location.catalog_location;
+  RETURN_IF_ERROR(write_epoch_record(*location.store, record, pointer, may_create));
+  return write_in_epoch(database, state.epoch,
+                        {"UPDATE stores SET recorded_epoch = $1 WHERE store_id = $2", {state.epoch, store_index}});
+}
+
+Result<> recover_skipped_store(Database& database, const CatalogLocation& location, const CatalogState& state,
+                               std::size_t store_index) {
+  RETURN_IF_ERROR(import_store(database, location, state, store_index));
+  return close_earlier_sessions(database, *location.store, state, store_index);
 }
 
 Result<CatalogState> Recovery::open_catalog(const KnownStores& known, WallTime now) {
@@ -112,26 +158,29 @@ Result<CatalogState> Recovery::open_catalog(const KnownStores& known, WallTime n
                         identity.index + 1);
   }
   ASSIGN_OR_RETURN(const KnownStores unknown_heads, find_unknown_heads(state, known));
-  const bool needs_epoch = !state.has_same_incarnation || (state.is_recovered && !unknown_heads.empty());
+  const bool needs_epoch =
+      !state.has_same_incarnation || ((state.is_recovered || state.is_complete) && !unknown_heads.empty());
   if (state.is_recovered && !needs_epoch) return state;
 
   // Otherwise a superseded catalog would take the stores back.
-  Result<> checks = visit_stores([&](std::size_t index) {
-    const StoreRow& row = state.stores[index];
-    return !needs_epoch && row.is_skipped(state.epoch) ? Result<>() : check_store_and_heads(row, unknown_heads);
-  });
-  if (!checks && state.epoch > 0 && locations_.size() > 1 && unknown_heads.empty()) {
-    checks.error().message +=
-        ". The catalog's recovery needs every store; if its database was only restarted, "
-        "'crossflow store skip' continues without the failed ones";
+  const bool is_complete = state.is_complete && unknown_heads.empty();
+  BatchResults checks = check_stores(state, unknown_heads, /*has_timeout=*/is_complete);
+  if (Result<> result = checks.get_first_failure(); !result) {
+    ASSIGN_OR_RETURN(const CatalogState checked_state, read_state());
+    const bool may_skip = count_failures(checks) < locations_.size() && state.epoch > 0 && unknown_heads.empty();
+    if (may_skip && !is_complete) {
+      result.error().message +=
+          ". The catalog was restored or promoted, so it needs every store; if it has lost no "
+          "transaction, 'crossflow store skip' continues without the failed ones";
+    }
+    if (!may_skip || !is_complete || !checked_state.is_complete) RETURN_IF_ERROR(result);
   }
-  RETURN_IF_ERROR(checks);
   if (needs_epoch) {
     for (StoreRow& row : state.stores) row.location = locations_[row.identity.index].store->get_location();
-    RETURN_IF_ERROR(start_epoch(state, state.epoch + 1));
+    RETURN_IF_ERROR(start_epoch(state, state.epoch + 1, is_complete ? Statements() : Statements{{kLossRecording}}));
     ASSIGN_OR_RETURN(state, read_state());
   }
-  const Result<> result = state.is_recovered ? Result<>() : finish_epoch(state);
+  const Result<> result = state.is_recovered ? Result<>() : finish_epoch(state, std::move(checks));
   const std::uint64_t epoch = state.epoch;
   ASSIGN_OR_RETURN(state, read_state());
   if (state.epoch == epoch && state.is_recovered && state.has_same_incarnation) return state;
@@ -155,24 +204,33 @@ StoreRow Recovery::draw_store_row(std::size_t index, WallTime now) {
           .location = locations_[index].store->get_location()};
 }
 
-Result<> Recovery::register_new_stores(const KnownStores& known, WallTime now) {
-  Statements statements{make_assertion("NOT EXISTS (SELECT 1 FROM stores)")};
+Result<> Recovery::check_new_stores(const KnownStores& known, WallTime now) {
   std::vector<StoreRow> rows;
+  for (std::size_t index = 0; index < locations_.size(); ++index) rows.push_back(draw_store_row(index, now));
+  RETURN_IF_ERROR(visit_stores([&](std::size_t index) -> Result<> {
+                    BlobStore& store = *locations_[index].store;
+                    ASSIGN_OR_RETURN(const auto record, read_latest_epoch_record(store));
+                    if (!record) return {};
+                    return make_error(
+                        ErrorCode::Conflict,
+                        "its catalog is {}, which this node lacks or finds empty. All ground nodes must share one "
+                        "catalog: on several machines, set store.catalog to a PostgreSQL URI. If that catalog is lost, "
+                        "an adoption rebuilds it",
+                        read_catalog_pointer(store).value_or(std::nullopt).value_or("unknown"));
+                  }).get_first_failure());
+  return visit_stores([&](std::size_t index) -> Result<> {
+           RETURN_IF_ERROR(check_identity(known, rows[index].identity));
+           const auto& authorize_creation = locations_[index].authorize_creation;
+           return authorize_creation ? authorize_creation(/*is_adoption=*/false) : Result<>();
+         })
+      .get_first_failure();
+}
+
+Result<> Recovery::register_new_stores(const KnownStores& known, WallTime now) {
+  RETURN_IF_ERROR(check_new_stores(known, now));
+  Statements statements{make_assertion("NOT EXISTS (SELECT 1 FROM stores)")};
   for (std::size_t index = 0; index < locations_.size(); ++index)
-    statements.push_back(make_store_update(rows.emplace_back(draw_store_row(index, now))));
-  const Result<> checks = visit_stores([&](std::size_t index) -> Result<> {
-    ASSIGN_OR_RETURN(const auto record, read_latest_epoch_record(*locations_[index].store));
-    if (record) {
-      return make_error(ErrorCode::Conflict,
-                        "it has been used with another catalog than the empty {}. All ground nodes must share one "
-                        "catalog, which on several machines is a PostgreSQL database",
-                        database_.get_name());
-    }
-    RETURN_IF_ERROR(check_identity(known, rows[index].identity));
-    const auto& authorize_creation = locations_[index].authorize_creation;
-    return authorize_creation ? authorize_creation(/*is_adoption=*/false) : Result<>();
-  });
-  RETURN_IF_ERROR(checks);
+    statements.push_back(make_store_update(draw_store_row(index, now)));
   RETURN_IF_ERROR(database_.run_write(statements));
   return {};
 }
@@ -232,51 +290,40 @@ Result<> Recovery::start_epoch(const CatalogState& state, std::uint64_t epoch, S
   return {};
 }
 
-Result<> Recovery::finish_epoch(const CatalogState& state) {
-  RETURN_IF_ERROR(visit_stores([&](std::size_t index) { return import_store(state, state.stores[index]); }));
-  // Only now does the catalog have every claim that can exclude another.
-  const Result<> closures = visit_stores([&](std::size_t index) -> Result<> {
-    if (state.stores[index].is_skipped(state.epoch)) return {};
-    SessionCloser closer(database_, *locations_[index].store, state.stores[index], state.epoch);
-    ASSIGN_OR_RETURN(const auto rows,
-                     database_.read_rows({kUnclosedSessionQuery, {index, state.epoch << kSessionSequenceBits}}));
-    for (const SqlRow& row : rows) RETURN_IF_ERROR(closer.close_session(parse_session_name(row)));
-    return {};
-  });
-  RETURN_IF_ERROR(closures);
+Result<> Recovery::finish_epoch(const CatalogState& state, BatchResults results) {
+  const auto run_step = [&](const auto& step) {
+    results = visit_stores(step, results);
+    // One epoch record is enough to refuse every earlier state of a complete catalog.
+    return state.is_complete && count_failures(results) < locations_.size() ? Result<>() : results.get_first_failure();
+  };
   RETURN_IF_ERROR(
-      database_.run_write({make_epoch_assertion(state.epoch), {"UPDATE catalog_state SET is_recovered = 1"}}));
-  return {};
+      run_step([&](std::size_t index) { return import_store(database_, locations_[index], state, index); }));
+  // Only now does the catalog have every claim that can exclude another.
+  RETURN_IF_ERROR(run_step(
+      [&](std::size_t index) { return close_earlier_sessions(database_, *locations_[index].store, state, index); }));
+  return write_in_epoch(database_, state.epoch,
+                        {"UPDATE catalog_state SET is_recovered = 1, complete_history_id = get_history_id()"});
 }
 
-Result<> Recovery::import_store(const CatalogState& state, const StoreRow& row) {
-  const std::size_t index = row.identity.index;
-  BlobStore& store = *locations_[index].store;
-  const std::uint64_t end_session_id = state.epoch << kSessionSequenceBits;
-  ASSIGN_OR_RETURN(
-      const StatementResults results,
-      database_.run_read({{"SELECT 1 FROM stores WHERE store_id = $1 AND imported_epoch < $2", {index, state.epoch}},
-                          {"SELECT node_id, session_id, nonce, state FROM sessions WHERE store_id = $1"
-                           " AND session_id < $2",
-                           {index, end_session_id}}}));
-  if (results[0].rows.empty()) return {};
-  RETURN_IF_ERROR(record_epoch(database_, locations_[index], state, index));
-  // In the order of their IDs, so that a rebuilt release log is roughly in the order of time.
-  std::map<std::uint64_t, SessionName> sessions;
-  ASSIGN_OR_RETURN(const auto listed_sessions, list_sessions(store));
-  for (const SessionName& session : listed_sessions) {
-    if (get_session_id(session) < end_session_id) sessions[get_session_id(session)] = session;
+BatchResults Recovery::check_stores(const CatalogState& state, const KnownStores& heads, bool has_timeout) {
+  probes_.resize(locations_.size());
+  for (std::size_t index = 0; has_timeout && locations_.size() > 1 && index < locations_.size(); ++index) {
+    const std::shared_ptr<BlobStore> store = locations_[index].store;
+    if (probes_[index].valid() || store->get_max_caller_count() == 1) continue;
+    // A call into a volume that hangs cannot be interrupted.
+    std::packaged_task<Result<>()> probe([store] { return read_latest_epoch_record(*store).map([](const auto&) {}); });
+    probes_[index] = probe.get_future();
+    std::thread(std::move(probe)).detach();
   }
-  for (const SqlRow& session : results[1].rows) {
-    sessions[session[1].get_unsigned()] = parse_session_name(session);
-    if (session[3] != "fenced") sessions.erase(session[1].get_unsigned());
-  }
-  SessionCloser closer(database_, store, row, state.epoch);
-  for (const auto& [id, session] : sessions) RETURN_IF_ERROR(closer.import_session(session));
-  RETURN_IF_ERROR(
-      database_.run_write({make_epoch_assertion(state.epoch),
-                           {"UPDATE stores SET imported_epoch = $1 WHERE store_id = $2", {state.epoch, index}}}));
-  return {};
+  const TimePoint deadline = TimePoint::clock::now() + kProbeTimeout;
+  return visit_stores([&](std::size_t index) -> Result<> {
+    if (has_timeout && probes_[index].valid()) {
+      if (probes_[index].wait_until(deadline) != std::future_status::ready)
+        return make_error(ErrorCode::Unavailable, "it has not answered for {} s", kProbeTimeout / 1s);
+      RETURN_IF_ERROR(probes_[index].get());
+    }
+    return check_store_and_heads(state.stores[index], heads);
+  });
 }
 
 Result<std::vector<std::size_t>> Recovery::skip_failed_stores(const KnownStores& known) {
@@ -286,19 +333,17 @@ Result<std::vector<std::size_t>> Recovery::skip_failed_stores(const KnownStores&
   if (!unknown_heads.empty() || state.stores.size() != locations_.size())
     return make_error(ErrorCode::Conflict,
                       "the catalog lacks receipts or stores of the fleet, so it needs every store");
-  const BatchResults checks = run_in_parallel(
-      locations_.size(), [&](std::size_t index) { return check_store_and_heads(state.stores[index], {}); },
-      get_thread_count());
+  const BatchResults checks = check_stores(state, {}, /*has_timeout=*/true);
   std::vector<std::size_t> indices;
-  Statements statements;
   for (std::size_t index = 0; index < locations_.size(); ++index) {
-    if (checks[index]) continue;
-    indices.push_back(index);
-    statements.push_back({"UPDATE stores SET imported_epoch = $1 WHERE store_id = $2", {state.epoch + 1, index}});
+    if (!checks[index]) indices.push_back(index);
   }
   // That is also how a superseded catalog finds its stores.
   if (indices.size() == locations_.size()) return make_error(ErrorCode::Conflict, "every store fails its check");
-  if (!indices.empty()) RETURN_IF_ERROR(start_epoch(state, state.epoch + 1, std::move(statements)));
+  if (!indices.empty()) {
+    RETURN_IF_ERROR(
+        start_epoch(state, state.epoch + 1, {{"UPDATE catalog_state SET complete_history_id = get_history_id()"}}));
+  }
   return indices;
 }
 
@@ -308,13 +353,13 @@ Result<std::vector<std::size_t>> Recovery::adopt_stores(std::optional<std::size_
   ASSIGN_OR_RETURN(const CatalogState state, read_state());
   std::vector<std::optional<EpochRecord>> records(locations_.size());
   RETURN_IF_ERROR(visit_stores([&](std::size_t index) {
-    return read_latest_epoch_record(*locations_[index].store).map([&](auto record) {
-      records[index] = std::move(record);
-    });
-  }));
+                    return read_latest_epoch_record(*locations_[index].store).map([&](auto record) {
+                      records[index] = std::move(record);
+                    });
+                  }).get_first_failure());
   std::uint64_t epoch = state.epoch + 1;
   std::size_t store_count = state.stores.size();
-  Statements statements;
+  Statements statements{{kLossRecording}};
   for (const std::optional<EpochRecord>& record : records) {
     if (!record) continue;
     epoch = std::max(epoch, record->epoch + 1);
@@ -437,20 +482,27 @@ Result<> Recovery::check_journal(const StoreRow& row, const KnownStores& known) 
   return {};
 }
 
-Result<> Recovery::visit_stores(const std::function<Result<>(std::size_t)>& visit) {
-  const std::size_t offset = random_.draw_below(locations_.size());
+BatchResults Recovery::visit_stores(const std::function<Result<>(std::size_t)>& visit,
+                                    std::optional<BatchResults> earlier_results) {
+  const std::size_t count = locations_.size();
+  BatchResults results = std::move(earlier_results).value_or(BatchResults(count));
+  const std::size_t offset = random_.draw_below(count);
   const auto visit_store = [&](std::size_t position) -> Result<> {
-    const std::size_t index = (position + offset) % locations_.size();
-    const Result<> result = visit(index);
-    if (result) return {};
-    return make_error(result.error().code, "store {}: {}", locations_[index].store->get_location(),
-                      result.error().message);
+    const std::size_t index = (position + offset) % count;
+    if (const Result<> result = results[index] ? visit(index) : Result<>(); !result) {
+      results[index] = make_error(result.error().code, "store {}: {}", locations_[index].store->get_location(),
+                                  result.error().message);
+    }
+    return {};
   };
-  return run_in_parallel(locations_.size(), visit_store, get_thread_count()).get_first_failure();
+  run_in_parallel(count, visit_store, std::min(kMaxStoreThreadCount, locations_[0].store->get_max_caller_count()));
+  return results;
 }
 
-std::size_t Recovery::get_thread_count() const {
-  return std::min(kMaxStoreThreadCount, locations_[0].store->get_max_caller_count());
+std::size_t Recovery::count_failures(const BatchResults& results) const {
+  std::size_t count = 0;
+  for (std::size_t index = 0; index < locations_.size(); ++index) count += results[index] ? 0 : 1;
+  return count;
 }
 
 }  // namespace crossflow

@@ -1,6 +1,9 @@
-// Makes a catalog agree with its stores and with the fleet's heads. Every start, restore or promotion of the database
-// counts as a loss of transactions, and a rebuild is the recovery of an empty catalog (docs/durability.md).
+// Makes a catalog agree with its stores and with the fleet's heads. Each start of the database begins an epoch. A
+// restore or a promotion counts as a loss of transactions, and a rebuild is the recovery of an empty catalog
+// (docs/durability.md).
 #pragma once
+
+#include <future>
 
 #include "base/core/random.hpp"
 #include "ground/catalog/epoch_records.hpp"
@@ -11,7 +14,7 @@ namespace crossflow {
 /// One entry of store.locations.
 struct CatalogLocation {
   std::shared_ptr<BlobStore> store;
-  std::string catalog_location;  ///< How a command that is given only this store finds the catalog.
+  std::string catalog_location;  ///< How a command that is given only this store finds the catalog, unless by its name.
   /// Optional. Runs before an empty store is created, by an adoption or for a fleet that has none.
   std::function<Result<>(bool is_adoption)> authorize_creation;
 };
@@ -27,9 +30,12 @@ struct EntryName {
 Result<> check_store(Database& database, BlobStore& store, const StoreRow& row, std::optional<EntryName>& latest_entry,
                      bool answers_challenge = false);
 
-/// Gives a store the record of the current epoch, after which sessions can start there.
+/// Gives a store the record of the current epoch, after which no earlier session can start there.
 Result<> record_epoch(Database& database, const CatalogLocation& location, const CatalogState& state,
                       std::size_t store_index);
+/// Does for a store that has passed check_store() what the recovery of the current epoch has skipped.
+Result<> recover_skipped_store(Database& database, const CatalogLocation& location, const CatalogState& state,
+                               std::size_t store_index);
 
 /// Blocking, for one thread at a time. Any number of processes may run it, and each continues the work of the others.
 class Recovery {
@@ -37,6 +43,8 @@ class Recovery {
   Recovery(Database& database, std::span<const CatalogLocation> locations, std::uint64_t seed)
       : database_(database), locations_(locations), random_(seed) {}
 
+  /// Fails unless the locations may become the stores of a new fleet. It does not use the database.
+  Result<> check_new_stores(const KnownStores& known, WallTime now);
   /// Returns the state of the recovered catalog. Creates the catalog and the stores of a new fleet. Fails with Conflict
   /// if they need a repair or an adoption.
   Result<CatalogState> open_catalog(const KnownStores& known, WallTime now);
@@ -59,8 +67,9 @@ class Recovery {
   Result<> check_store_and_heads(const StoreRow& row, const KnownStores& heads);
   /// Also writes the rows of `state.stores`. Succeeds if another process has ended state.epoch first.
   Result<> start_epoch(const CatalogState& state, std::uint64_t epoch, Statements statements = {});
-  Result<> finish_epoch(const CatalogState& state);
-  Result<> import_store(const CatalogState& state, const StoreRow& row);
+  BatchResults check_stores(const CatalogState& state, const KnownStores& heads, bool has_timeout);
+  /// `results` are those of check_stores().
+  Result<> finish_epoch(const CatalogState& state, BatchResults results);
   /// Returns the row that `store_index` has after an adoption in `epoch`.
   Result<StoreRow> adopt_store(const CatalogState& state, std::size_t store_index,
                                const std::optional<EpochRecord>& record, std::uint64_t epoch, bool may_create,
@@ -70,13 +79,16 @@ class Recovery {
   /// Fails with Conflict if any entry is missing. It reads the whole journal.
   Result<> check_journal(const StoreRow& row, const KnownStores& known);
   /// Names the store in an error. Each process starts with another store, so that they share the work.
-  Result<> visit_stores(const std::function<Result<>(std::size_t store_index)>& visit);
-  [[nodiscard]] std::size_t get_thread_count() const;
+  /// It omits the stores that have failed in `earlier_results`.
+  BatchResults visit_stores(const std::function<Result<>(std::size_t store_index)>& visit,
+                            std::optional<BatchResults> earlier_results = std::nullopt);
+  [[nodiscard]] std::size_t count_failures(const BatchResults& results) const;
 
   Database& database_;
   const std::span<const CatalogLocation> locations_;
   Random random_;
-  KnownStores verified_heads_;  // The catalog had them when it had verified_claim_number_.
+  std::vector<std::future<Result<>>> probes_;  // By store. One that has timed out is awaited again.
+  KnownStores verified_heads_;                 // The catalog had them when it had verified_claim_number_.
   std::uint64_t verified_claim_number_ = 0;
 };
 

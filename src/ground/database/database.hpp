@@ -59,7 +59,7 @@ using SqlRow = std::vector<SqlValue>;
 struct Statement {
   /// One SELECT, INSERT, UPDATE or DELETE, with the parameters $1, $2 and so on. Each connection prepares each distinct
   /// text once and keeps it, so the text must not contain values. It may call get_incarnation(), whose TEXT value
-  /// differs after each start, restore or promotion of the database.
+  /// differs after each start, restore or promotion of the database, and get_history_id(), which a mere start keeps.
   std::string sql;
   std::vector<SqlValue> parameters = {};
 };
@@ -115,6 +115,7 @@ bool is_postgres_uri(std::string_view location);
 Result<std::unique_ptr<Database>> open_database(const std::string& location, DatabaseAccess access);
 /// SQLite on `file_system`, for a simulation. It has one connection and no file locks, so all simulated processes share
 /// the returned object, and an operation hook of `file_system` must not call it. Creates an absent file.
+/// If `incarnation` contains '#', the rest is the history's ID.
 std::unique_ptr<Database> open_simulated_database(FileSystem& file_system, std::string path, std::string incarnation);
 
 }  // namespace crossflow

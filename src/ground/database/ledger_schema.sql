@@ -8,9 +8,10 @@ CREATE TABLE IF NOT EXISTS catalog_state (
   epoch BIGINT NOT NULL,                -- Each recovery starts a higher one.
   incarnation TEXT NOT NULL,            -- The value of get_incarnation() at the start of the epoch.
   is_recovered BIGINT NOT NULL,         -- While it is 0, `files` and `releases` may be incomplete.
-  claim_number BIGINT NOT NULL          -- Of the latest claim. It never repeats, because it starts with the epoch.
+  claim_number BIGINT NOT NULL,         -- Of the latest claim. It never repeats, because it starts with the epoch.
+  complete_history_id TEXT NOT NULL     -- The value of get_history_id() that lacks no claim of any journal, or ''.
 );
-INSERT INTO catalog_state VALUES (1, 1, 0, '', 0, 0) ON CONFLICT DO NOTHING;
+INSERT INTO catalog_state VALUES (1, 1, 0, '', 0, 0, '') ON CONFLICT DO NOTHING;
 
 -- Always empty. A transaction aborts itself by inserting NULL, so it needs no round trip while it holds the lock.
 CREATE TABLE IF NOT EXISTS assertions (is_satisfied BIGINT NOT NULL);
@@ -29,7 +30,7 @@ CREATE TABLE IF NOT EXISTS stores (
   adoption_epoch BIGINT NOT NULL,       -- In which it got that identity. It may lack what earlier sessions wrote.
   recorded_epoch BIGINT NOT NULL,       -- Of the latest epoch record that the store is known to have.
   is_challenged BIGINT NOT NULL DEFAULT 0,  -- An adoption sets it, and a node that can use the store clears it.
-  imported_epoch BIGINT NOT NULL        -- The latest epoch whose recovery has imported or skipped the store's journal.
+  imported_epoch BIGINT NOT NULL        -- The latest epoch whose recovery has imported the store's journal.
 );
 
 -- One writer's chain of journal entries in one store.

@@ -19,11 +19,14 @@ constexpr Duration kSearchInterval = 10s;
 /// A server accepts 100 connections by default, which all nodes and commands share.
 constexpr std::ptrdiff_t kMaxConnectionCount = 8;
 
-// A restore into the running server recreates the table under another object ID.
-constexpr char kIncarnationFunction[] =
-    "CREATE OR REPLACE FUNCTION get_incarnation() RETURNS TEXT STABLE LANGUAGE sql AS $$ SELECT"
-    " extract(epoch FROM pg_postmaster_start_time())::text || '/' || COALESCE(to_regclass('catalog_state')::oid, 0) "
-    "$$;";
+// A restore into the running server recreates the table under another object ID. A promotion and a point-in-time
+// recovery start a timeline, which the first eight characters of a log file's name hold.
+constexpr char kIdentityFunctions[] = R"(
+CREATE OR REPLACE FUNCTION get_incarnation() RETURNS TEXT STABLE LANGUAGE sql AS $$ SELECT
+  extract(epoch FROM pg_postmaster_start_time())::text || '/' || COALESCE(to_regclass('catalog_state')::oid, 0) $$;
+CREATE OR REPLACE FUNCTION get_history_id() RETURNS TEXT STABLE LANGUAGE sql AS $$ SELECT
+  system_identifier || '/' || left(pg_walfile_name(pg_current_wal_lsn()), 8) || '/'
+  || COALESCE(to_regclass('catalog_state')::oid, 0) FROM pg_control_system() $$;)";
 
 std::vector<std::string> split_list(const std::string& text) {
   std::vector<std::string> items;
@@ -77,7 +80,7 @@ class PostgresDatabase final : public Database {
   Result<> run_schema_script(std::string_view script) override {
     // Text then compares by bytes, as in SQLite, whatever the database's locale.
     const std::string text = replace_all(std::string(script), " TEXT", " TEXT COLLATE \"C\"");
-    RETURN_IF_ERROR(run_transaction({}, true, kIncarnationFunction + text));
+    RETURN_IF_ERROR(run_transaction({}, true, kIdentityFunctions + text));
     return {};
   }
 

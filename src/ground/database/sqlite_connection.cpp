@@ -17,7 +17,7 @@ int wait_for_lock(void* /*context*/, int attempt_count) {
 }
 
 /// The backup API, and so the command .restore, can replace a database that is open. It increments schema_version.
-void get_incarnation(sqlite3_context* context, int /*argument_count*/, sqlite3_value** /*arguments*/) {
+void append_schema_version(sqlite3_context* context, int /*argument_count*/, sqlite3_value** /*arguments*/) {
   sqlite3_stmt* statement = nullptr;
   int code = sqlite3_prepare_v2(sqlite3_context_db_handle(context), "PRAGMA schema_version", -1, &statement, nullptr);
   if (code == SQLITE_OK) code = sqlite3_step(statement);
@@ -86,8 +86,12 @@ Result<std::unique_ptr<SqliteConnection>> SqliteConnection::open(const std::stri
   connection->handle_.reset(handle);
   RETURN_IF_ERROR(connection->check_code(code));
   sqlite3_busy_handler(handle, wait_for_lock, nullptr);
-  RETURN_IF_ERROR(connection->check_code(sqlite3_create_function(
-      handle, "get_incarnation", 0, SQLITE_UTF8, connection->incarnation_.data(), get_incarnation, nullptr, nullptr)));
+  char* const text = connection->incarnation_.data();
+  for (const auto& [name, prefix] : {std::pair("get_incarnation", text),
+                                     std::pair("get_history_id", text + (connection->incarnation_.find('#') + 1))}) {
+    RETURN_IF_ERROR(connection->check_code(
+        sqlite3_create_function(handle, name, 0, SQLITE_UTF8, prefix, append_schema_version, nullptr, nullptr)));
+  }
   // A user who may only read the directory cannot create the log and its index, so they outlast the last connection.
   int is_log_persistent = 1;
   sqlite3_file_control(handle, "main", SQLITE_FCNTL_PERSIST_WAL, &is_log_persistent);

@@ -5,6 +5,7 @@
 
 #include "base/core/posix.hpp"
 #include "base/crypto/secure_random.hpp"
+#include "base/file_system/path_attributes.hpp"
 #include "base/sqlite/sqlite_vfs.hpp"
 #include "daemon/process/boot_time.hpp"
 #include "ground/database/drivers.hpp"
@@ -84,8 +85,9 @@ class IncarnationLock {
         !set_lock(F_OFD_SETLKW, F_RDLCK) || ::pread(descriptor, &value, sizeof(value), 0) != sizeof(value)) {
       return make_errno_error(ErrorCode::Io, "cannot update {}", path);
     }
-    // The inode number tells apart a file that replaced the one that other processes still have open.
-    lock.incarnation_ = fmt::format("{:016x}/{}", value, database_status.st_ino);
+    // A copy has another inode, also while other processes still have the original open.
+    ASSIGN_OR_RETURN(const std::string inode, read_inode_identity(database_path));
+    lock.incarnation_ = fmt::format("{:016x}#{}", value, inode);
     return lock;
   }
 

@@ -1,10 +1,10 @@
 #include "ground/service/store_locations.hpp"
 
-#include <filesystem>
 #include <regex>
 
 #include "base/crypto/secure_random.hpp"
 #include "daemon/runtime/log.hpp"
+#include "ground/catalog/catalog_file.hpp"
 #include "ground/s3/s3_settings.hpp"
 
 namespace crossflow {
@@ -25,28 +25,11 @@ Result<> authorize_creation(const NodeConfiguration& configuration, const std::s
   return {};
 }
 
-/// Returns how a command finds the catalog from `store`. Tenants may read it, so it holds no password.
-std::string get_catalog_pointer(const std::string& catalog, const std::string& store) {
-  if (is_postgres_uri(catalog)) {
-    const std::string uri = std::regex_replace(catalog, std::regex("^([^/]*//[^:@/]*):[^@/]*@"), "$1@");
-    // libpq also decodes the name of a parameter, so a name with % may be that of a password.
-    return std::regex_replace(uri, std::regex("([?&])(((ssl)?password|[^=&]*%[^=&]*)=[^&]*&?)+"), "$1");
-  }
-  // A relative path stays right in a copy of the store.
-  const std::filesystem::path path = std::filesystem::path(catalog).lexically_relative(store);
-  return path.empty() || *path.begin() == ".." ? catalog : path.string();
-}
-
-/// An SQLite file may lie in the state directory of a store that is yet to be created.
-Result<> create_database(const NodeConfiguration& configuration, const CatalogSettings& settings) {
-  const std::string& catalog = configuration.store.catalog;
-  for (const CatalogLocation& location : settings.locations) {
-    if (get_parent_path(catalog) != fmt::format("{}/{}", location.store->get_location(), kStoreStateDirectory))
-      continue;
-    RETURN_IF_ERROR(location.authorize_creation(/*is_adoption=*/true));
-    RETURN_IF_ERROR(location.store->create_store());
-  }
-  return open_database(catalog, DatabaseAccess::Create).map([](const auto&) {});
+/// The stores name their catalog, and tenants may read that record.
+std::string remove_passwords(const std::string& uri) {
+  const std::string text = std::regex_replace(uri, std::regex("^([^/]*//[^:@/]*):[^@/]*@"), "$1@");
+  // libpq also decodes the name of a parameter, so a name with % may be that of a password.
+  return std::regex_replace(text, std::regex("([?&])(((ssl)?password|[^=&]*%[^=&]*)=[^&]*&?)+"), "$1");
 }
 
 Result<CatalogSettings> configure_catalog(const NodeConfiguration& configuration,
@@ -56,14 +39,18 @@ Result<CatalogSettings> configure_catalog(const NodeConfiguration& configuration
     return make_error(ErrorCode::InvalidArgument, "store.locations has {} entries, expected at most {}", count,
                       kMaxStoreCount);
   CatalogSettings settings;
-  ASSIGN_OR_RETURN(settings.database, open_database(catalog, DatabaseAccess::Write));
   for (const std::string& location : configuration.store.locations) {
     store_settings.seed = draw_secure_seed();
     ASSIGN_OR_RETURN(auto store, open_blob_store(location, store_settings));
-    settings.locations.push_back({std::move(store), get_catalog_pointer(catalog, location),
+    settings.locations.push_back({std::move(store), is_postgres_uri(catalog) ? remove_passwords(catalog) : "",
                                   std::bind_front(authorize_creation, std::cref(configuration), location)});
   }
-  settings.create_database = std::bind_front(create_database, std::cref(configuration), settings);
+  if (is_postgres_uri(catalog)) {
+    ASSIGN_OR_RETURN(settings.database, open_database(catalog, DatabaseAccess::Write));
+  } else {
+    RETURN_IF_ERROR(catalog.empty() ? use_default_catalog_file(settings, configuration.state_directory)
+                                    : use_catalog_file(settings, catalog));
+  }
   return settings;
 }
 

@@ -45,11 +45,11 @@ std::shared_ptr<Database> SimulatedCatalog::connect(TransactionHook hook, bool s
   return std::make_shared<Connection>(*this, std::move(hook), stays_with_server ? server_ : nullptr);
 }
 
-void SimulatedCatalog::restore_snapshot(SimulatedDisk snapshot) {
+void SimulatedCatalog::start_server(SimulatedDisk snapshot) {
   server_ = std::make_shared<Server>(Server{std::move(snapshot)});
   server_->file_system = server_->disk.mount_observer();
-  server_->database =
-      open_simulated_database(*server_->file_system, "catalog.db", std::to_string(++incarnation_count_));
+  server_->database = open_simulated_database(*server_->file_system, "catalog.db",
+                                              fmt::format("{}#{}", ++incarnation_count_, history_count_));
 }
 
 }  // namespace crossflow

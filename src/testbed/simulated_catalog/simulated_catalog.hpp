@@ -27,9 +27,12 @@ class SimulatedCatalog {
 
   [[nodiscard]] SimulatedDisk take_snapshot() const { return server_->disk.take_snapshot(); }
   /// Starts a new incarnation from `snapshot`. The previous server keeps running for the connections that stay with it.
-  void restore_snapshot(SimulatedDisk snapshot);
+  void restore_snapshot(SimulatedDisk snapshot) {
+    ++history_count_;
+    start_server(std::move(snapshot));
+  }
   /// Starts a new incarnation with every committed transaction.
-  void restart_server() { restore_snapshot(take_snapshot()); }
+  void restart_server() { start_server(take_snapshot()); }
   void set_faults(const CatalogFaults& faults) { faults_ = faults; }
   /// For checkers: never fails by an injected fault. It is valid until the next restart or restore.
   [[nodiscard]] Database& get_database() const { return *server_->database; }
@@ -42,7 +45,10 @@ class SimulatedCatalog {
     std::unique_ptr<Database> database;
   };
 
+  void start_server(SimulatedDisk snapshot);
+
   std::shared_ptr<Server> server_;
+  std::uint64_t history_count_ = 0;
   std::uint64_t incarnation_count_ = 0;
   CatalogFaults faults_;
   Random random_{0};

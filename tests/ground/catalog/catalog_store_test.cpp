@@ -102,7 +102,7 @@ TEST(CatalogStoreTest, OpenSessionReleasesNothingIntoAnEmptiedBucket) {
   EXPECT_THAT(describe_result(make_small_file(1).deliver_file(*store)), HasSubstr("holds no delivery store"));
 }
 
-TEST(CatalogStoreTest, RecoveryWaitsForAFailedStoreUnlessItIsSkipped) {
+void expect_recovery_without_a_store(bool is_restore) {
   CatalogSite site("dd", 1);
   const SampleFile file = make_small_file(0);
   const auto is_published = [&] {
@@ -113,11 +113,14 @@ TEST(CatalogStoreTest, RecoveryWaitsForAFailedStoreUnlessItIsSkipped) {
   const std::size_t index = *site.observer->has_path("store-0/acme/0") ? 0 : 1;
   EXPECT_THAT(site.take_releases(file.key.file, file.release.name), ElementsAre(file.content));
   site.failing_directory = CatalogSite::get_directory(index);
-  site.catalog.restart_server();
+  is_restore ? site.catalog.restore_snapshot(site.catalog.take_snapshot()) : site.catalog.restart_server();
   const auto store = site.start_process();
-  EXPECT_THAT(describe_result(make_small_file(1).deliver_file(*store)), HasSubstr("crossflow store skip"));
-
-  EXPECT_THAT(require_value(store->get_guard().skip_failed_stores()), ElementsAre(site.failing_directory));
+  if (is_restore) {
+    EXPECT_THAT(describe_result(make_small_file(1).deliver_file(*store)), HasSubstr("crossflow store skip"));
+    site.catalog.restart_server();  // That does not make it complete.
+    EXPECT_THAT(describe_result(store->get_guard().check_catalog()), HasSubstr("crossflow store skip"));
+    EXPECT_THAT(require_value(store->get_guard().skip_failed_stores()), ElementsAre(site.failing_directory));
+  }
   for (int number = 1; number < 10; ++number)
     EXPECT_EQ(require_value(make_small_file(number).deliver_file(*store)).store_index, 1 - index);
   EXPECT_FALSE(file.deliver_file(*store));
@@ -131,6 +134,27 @@ TEST(CatalogStoreTest, RecoveryWaitsForAFailedStoreUnlessItIsSkipped) {
   for (int number = 10; number < 30; ++number)
     indices.insert(require_value(make_small_file(number).deliver_file(*store)).store_index);
   EXPECT_THAT(indices, ElementsAre(0, 1));
+}
+
+TEST(CatalogStoreTest, RestartedCatalogSkipsAFailedStore) { expect_recovery_without_a_store(/*is_restore=*/false); }
+
+TEST(CatalogStoreTest, RestoredCatalogWaitsForAFailedStoreUnlessItIsSkipped) {
+  expect_recovery_without_a_store(/*is_restore=*/true);
+}
+
+TEST(CatalogStoreTest, RestartedCatalogThatAStoreShowsToBeSupersededSkipsNoStore) {
+  CatalogSite site("dd", 1);
+  require_value(make_small_file(0).deliver_file(*site.start_process()));
+  const auto former_node = site.start_process({.stays_with_server = true});
+  require_value(former_node->get_guard().check_catalog());
+  site.failing_directory = CatalogSite::get_directory(0);
+  site.catalog.restart_server();
+  require_value(make_small_file(1).deliver_file(*site.start_process()));
+  site.failing_directory.clear();
+  // Only store 1 has the later epoch record.
+  EXPECT_FALSE(former_node->get_guard().check_store(1));
+  EXPECT_THAT(describe_result(former_node->get_guard().check_catalog()), HasSubstr("later state"));
+  EXPECT_FALSE(make_small_file(1).deliver_file(*former_node));
 }
 
 TEST(CatalogStoreTest, AdoptionOfAnUnusedStoreInPlaceOfTheFleetsNeedsCreate) {
