@@ -29,7 +29,8 @@ def run_sql(fleet: LocalFleet, sql: str, postgres_sql: str | None = None) -> lis
 
 def read_documents(fleet: LocalFleet, prefix: str) -> list[bytes]:
     source = f"FROM documents WHERE name LIKE '{prefix}%' ORDER BY name"
-    return list(map(bytes.fromhex, run_sql(fleet, f"SELECT hex(body) {source}", f"SELECT encode(body, 'hex') {source}")))
+    rows = run_sql(fleet, f"SELECT hex(body) {source}", f"SELECT encode(body, 'hex') {source}")
+    return list(map(bytes.fromhex, rows))
 
 
 @contextmanager

@@ -133,7 +133,7 @@ def test_grant_covers_a_file_that_is_being_published(site, call, size_bytes):
                                   "-e", f"inject=/^{call}:delay_enter=300ms"]
     site.ground.start()
     site.source.send_files("--file-id", "scene", "--name", "pass/image", "-", input="x" * size_bytes)
-    wait_until(lambda: any(path.is_dir() for path in store.glob(f".crossflow/publishing/{TENANT}/*/pass")), interval_s=0.005)
+    wait_until(lambda: any(store.glob(f".crossflow/publishing/{TENANT}/*/pass")), interval_s=0.005)
     site.ground.process.send_signal(signal.SIGSTOP)
     assert not (store / TENANT / "scene").exists()
     _, group_id = grant_access(site, store)
@@ -174,7 +174,8 @@ def pause_delivery(site, strace_options, command=DELIVER_COMMAND):
 
 
 def pause_after_reading_the_row(site, command=DELIVER_COMMAND):
-    return pause_delivery(site, ["-P", site.directory / "store" / TENANT, "-e", "inject=openat:signal=STOP:when=1"], command)
+    options = ["-P", site.directory / "store" / TENANT, "-e", "inject=openat:signal=STOP:when=1"]
+    return pause_delivery(site, options, command)
 
 
 def finish_process(process):

@@ -31,8 +31,8 @@ def trace_delivery(site, *strace_options):
 
 def interrupt_copy(site, file_id):
     """Releases a file, and lets a signal end its delivery after half of the copy."""
-    site.send_file(file_id, content="x" * 200_000)
-    result = subprocess.run(["prlimit", "--fsize=100000", "--core=0", *DELIVER_COMMAND], cwd=site.directory,
+    site.send_file(file_id, content="x" * 20_000_000)  # The limit applies to the catalog too.
+    result = subprocess.run(["prlimit", "--fsize=10000000", "--core=0", *DELIVER_COMMAND], cwd=site.directory,
                             capture_output=True)
     assert result.returncode == -signal.SIGXFSZ
 

@@ -1,6 +1,5 @@
 """Settings, contact plans and revocations, from the operator's command to running satellites."""
 
-import fcntl
 import json
 import shutil
 import signal

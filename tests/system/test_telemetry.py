@@ -2,11 +2,9 @@
 
 import json
 import re
-import re
 import shutil
 import socket
 import subprocess
-import time
 import urllib.request
 
 import pytest

@@ -136,9 +136,10 @@ def test_damaged_or_possibly_delivered_file_is_reported_and_not_copied(site):
     (site.directory / f"store/{TENANT}/damaged/damaged").write_text("DAMAGED")
     site.run_releases("deliver", "--to", "inbox", exit_code=1)
     # This is the state after a crash that directly follows each publication, on a volume without whiteouts.
-    assert run_sql(site.fleet, "SELECT file_id FROM deliveries WHERE state = 'finished' ORDER BY 1") == ["kept", "taken"]
-    run_sql(site.fleet, f"UPDATE deliveries SET state = 'staged', queue = 'new', destination = '{site.inbox}',"
-                        " path = file_id, handle = '0' WHERE state = 'finished'")
+    file_ids = run_sql(site.fleet, f"UPDATE deliveries SET state = 'staged', queue = 'new', handle = '0',"
+                                   f" destination = '{site.inbox}', path = file_id WHERE state = 'finished'"
+                                   " RETURNING file_id")
+    assert sorted(file_ids) == ["kept", "taken"]
     (site.inbox / "taken").unlink()
     result = site.run_command("releases", "deliver", "--to", "inbox", "kept", "taken", exit_code=1)
     assert "delivered kept" in result.stdout and "--again" in result.stderr
@@ -198,8 +199,8 @@ def test_bucket_receives_real_names_with_the_credentials_of_its_tenant(site, req
     response = minio.send_request(f"{BUCKET}/in/empty?uploads=", "--request", "POST")
     upload_id = re.search("<UploadId>(.*)</UploadId>", response)[1]
     handle = f"{upload_id}\n{'0' * 64} {'0' * 32}\n"
-    assert run_sql(site.fleet, f"UPDATE deliveries SET state = 'staged', destination = 's3://{BUCKET}/in', path = 'empty',"
-                               f" handle = '{handle}' WHERE file_id = '0' RETURNING file_id") == ["0"]
+    assert run_sql(site.fleet, f"UPDATE deliveries SET state = 'staged', destination = 's3://{BUCKET}/in',"
+                               f" path = 'empty', handle = '{handle}' WHERE file_id = '0' RETURNING file_id") == ["0"]
     records = site.read_json(*arguments, env=environment)
     assert len(records) == 5
     for record in records:

@@ -91,11 +91,7 @@ Result<> run_deliveries(const CatalogAddress& address, const ReleaseOptions& opt
   DeliveryReporter reporter(options);
   ASSIGN_OR_RETURN(SchedulerSettings settings, make_settings(options, reporter));
   ASSIGN_OR_RETURN(const auto start_time, parse_time_option("--since", options.start_time));
-  ASSIGN_OR_RETURN(const auto catalog, OpenCatalog::open(address, DatabaseAccess::Write).map_error([&](Error error) {
-    // A ground node may be about to create it.
-    if (options.should_follow && error.code == ErrorCode::NotFound) error.code = ErrorCode::Unavailable;
-    return error;
-  }));
+  ASSIGN_OR_RETURN(const auto catalog, OpenCatalog::open(address, DatabaseAccess::Write));
   ASSIGN_OR_RETURN(const CatalogReader reader, catalog->start_query());
   settings.thread_count = select_thread_count(options, reader);
   DeliveryTable table(*catalog, *options.tenant);

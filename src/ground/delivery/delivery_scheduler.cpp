@@ -10,6 +10,8 @@ constexpr Duration kPollInterval = 100ms;
 /// A further pass over new files finds those that another process has left.
 constexpr Duration kNewPassInterval = 10s;
 constexpr Duration kCleanupInterval = 1h;
+/// Another process can change a row once for each state.
+constexpr int kMaxTryCount = 5;
 constexpr std::size_t kPageRowCount = 512;
 /// The limits for each size class, which bound the memory at about 1 GiB for one store.
 constexpr std::size_t kMaxJobCounts[] = {384, 16, 3, 2};
@@ -243,7 +245,15 @@ Result<> DeliveryScheduler::remove_file(const DeliveryRow& delivery) {
 }
 
 Result<bool> DeliveryScheduler::deliver_file(DeliveryRow& delivery) {
-  const auto location = files_.deliver_file(delivery);
+  auto location = files_.deliver_file(delivery);
+  // The process that has changed the row may have been killed since.
+  for (int count = 1; count < kMaxTryCount && location && delivery.state < DeliveryState::Finished; ++count) {
+    ASSIGN_OR_RETURN(const CatalogReader reader, catalog_.start_query());
+    ASSIGN_OR_RETURN(auto current, table_.find_delivery(reader, delivery.sequence));
+    if (!current) return false;
+    delivery = std::move(*current);
+    location = files_.deliver_file(delivery);
+  }
   if (!location) {
     std::ignore = table_.change_queue(delivery, "new", "retry");  // Otherwise the next pass over new files finds it.
     return tl::make_unexpected(location.error());

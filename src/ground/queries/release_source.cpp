@@ -104,7 +104,11 @@ Result<std::unique_ptr<OpenCatalog>> OpenCatalog::open(const CatalogAddress& add
   }
   auto catalog = std::make_unique<OpenCatalog>();
   ASSIGN_OR_RETURN(catalog->database, open_database(*address.location, access));
-  RETURN_IF_ERROR(check_schema(*catalog->database));
+  RETURN_IF_ERROR(check_schema(*catalog->database).map_error([](Error error) {
+    // A ground node may be about to create it, and NotFound would be taken for the absence of a release.
+    if (error.code == ErrorCode::NotFound) error.code = ErrorCode::Unavailable;
+    return error;
+  }));
   catalog->store_locations = address.store_locations;
   for (int count = 0; count < kMaxRecoveryPollCount && !catalog->start_query(); ++count)
     std::this_thread::sleep_for(100ms);
