@@ -73,10 +73,11 @@ def mark_urgent(percentage: int, transfer: Row) -> list[Row]:
 
 
 def add_deadline(transfer: Row) -> list[Row]:
-    """Gives a twentieth of the files of 50 MB to 1 GB a deadline of 5 s, plus their time at 400 Mbit/s."""
+    """Gives a twentieth of the new files of 50 MB to 1 GB a deadline of 5 s, plus their time at 400 Mbit/s."""
     size_bytes = int(transfer["size_bytes"])
     is_selected = zlib.crc32(",".join(transfer.values()).encode()) % 20 == 0 and 5e7 <= size_bytes <= 1e9
-    return [transfer | {"deadline_s": f"{5 + size_bytes / 50e6:.1f}" if is_selected else ""}]
+    is_new = float(transfer["start_s"]) > 0
+    return [transfer | {"deadline_s": f"{5 + size_bytes / 50e6:.1f}" if is_selected and is_new else ""}]
 
 
 def multiply_size(factor: float, transfer: Row) -> list[Row]:

@@ -59,7 +59,7 @@ def has_negotiated_features(fleet: LocalFleet, upgraded_names: set[str]) -> bool
 def test_files_flow_at_every_step(
     fleet: LocalFleet, is_from_release: bool, order: list[str], has_domains: bool
 ) -> None:
-    """With `has_domains`, each satellite is a coordinator, so two solver versions solve separate rounds."""
+    """With `has_domains`, each satellite is a coordinator, so both versions solve each round."""
     if is_from_release and not LAST_RELEASE_BINARY.exists():
         pytest.skip("the last release is not built; run scripts/build-released.sh")
     for name in order:

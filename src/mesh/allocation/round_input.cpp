@@ -15,6 +15,13 @@ double FlowState::get_demand_bytes() const {
   return byte_count;
 }
 
+double FlowState::get_priority_bytes(std::uint32_t priority_index) const {
+  double byte_count = 0;
+  for (const DemandClass& demand : classes)
+    byte_count += demand.rank / kRanksPerPriority == priority_index ? demand.bytes : 0;
+  return byte_count;
+}
+
 void FlowState::subtract_grant(double next_file_bytes, double oldest_file_bytes) {
   const auto subtract_bytes = [this](auto demand, auto end, double byte_count) {
     for (; demand != end; ++demand) {

@@ -52,6 +52,17 @@ struct DemandClass {
   bool operator==(const DemandClass&) const = default;
 };
 
+/// Why a flow should not wait for its tenant's shorter files on other satellites. It covers the highest priority.
+struct FlowUrgency {
+  BytesPerSecond deadline_rate = 0;  ///< The lowest constant rate that meets every deadline that has not passed.
+  double deadline_seconds = 0;       ///< Until the first of those.
+  bool has_overdue_file = false;
+  /// Rises from 0 to 1 as the tenant's files fill the last part of the space that the spool has for them.
+  double spool_pressure = 0;
+
+  bool operator==(const FlowUrgency&) const = default;
+};
+
 /// One tenant's data on one satellite.
 struct FlowState {
   TenantKey tenant = 0;
@@ -64,8 +75,11 @@ struct FlowState {
   /// Grants since the previous round that the links did not take. Negative if the flow has sent more than its grants.
   double unused_bytes = 0;
   double pending_bytes = 0;  ///< Granted or sent, and not yet at a station.
+  FlowUrgency urgency;
 
   [[nodiscard]] double get_demand_bytes() const;
+  /// Returns the bytes of the classes whose rank divided by kRanksPerPriority is `priority_index`.
+  [[nodiscard]] double get_priority_bytes(std::uint32_t priority_index) const;
   /// Moves granted bytes to `pending_bytes` from the first classes, and those for the oldest file from the last ones.
   void subtract_grant(double next_file_bytes, double oldest_file_bytes);
   [[nodiscard]] bool is_empty() const {
@@ -100,6 +114,8 @@ struct RoundInput {
   std::vector<SatelliteState> satellites;  ///< Sorted by ID.
   std::map<TenantKey, TenantAccount> accounts;
   UsageMap remote_usage;  ///< On satellites to which no crosslinks lead.
+  /// False while a coordinator of version 0.3.0 takes part. The round then has that version's costs, so the parts fit.
+  bool has_strict_order = true;
 
   bool operator==(const RoundInput&) const = default;
 };

@@ -7,9 +7,9 @@
 
 namespace crossflow {
 
-/// Increase this in each release that changes the output for any input. The parts of two versions do not fit together,
-/// so their domains solve separate rounds.
-inline constexpr std::uint32_t kSolverVersion = 5;
+/// The domains of two versions solve separate rounds, which do not keep the shares. A release that changes the output
+/// should therefore do so only when every summary announces the change, as with RoundInput::has_strict_order.
+inline constexpr std::uint32_t kSolverVersion = 4;
 
 /// The terms on which a downlink competes for its station's backhaul.
 struct BackhaulClaim {

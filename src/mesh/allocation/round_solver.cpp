@@ -21,6 +21,8 @@ namespace {
 constexpr std::int64_t kHopCost = 128;
 constexpr std::int64_t kRankCost = 256 * kHopCost;
 constexpr std::int64_t kPriorityCost = 4 * kRanksPerPriority * kRankCost;
+/// In version 0.3.0, a file of half the size is worth a detour of four hops.
+constexpr std::int64_t kWeakRankCost = 2 * kHopCost;
 constexpr std::int64_t kTierCost = 10 * kPriorityCost;
 /// Parts of a tenant's target rate, in falling order of value. The first nine are the target. They spread a shortage
 /// or a surplus over the tenants, and a last tier without a limit leaves no capacity idle.
@@ -87,10 +89,10 @@ class RoundSolver {
     std::uint32_t satellite = 0;
     std::uint32_t tenant = 0;
     std::uint32_t pool = 0;
-    std::size_t first_arc = 0;  ///< For the oldest file if `has_oldest_file`, for `early`, and for each class.
+    std::size_t first_arc = 0;  ///< For the oldest file if `has_oldest_file`, for `early_rates`, and for each class.
     std::size_t end_arc = 0;
     bool has_oldest_file = false;
-    EarlyRate early;
+    std::vector<EarlyRate> early_rates;
   };
 
   /// The flows of one tenant with equal terms. A share moves only between them, so a domain's terms serve its own data.
@@ -307,20 +309,23 @@ class RoundSolver {
       exit_capacities[link.from] += link.capacity;
       if (link.to == ground_) downlink_capacity += link.capacity;
     }
-    std::vector<FlowDemand> backlogs;
-    for (const Flow& flow : flows_)
-      backlogs.push_back({flow.tenant, flow.state->get_demand_bytes(), exit_capacities[flow.satellite]});
-    for (std::size_t index = 0; const EarlyRate& early : compute_early_rates(backlogs, tenants_, downlink_capacity))
-      flows_[index++].early = early;
+    std::vector<FlowDemand> demands;
+    for (const Flow& flow : flows_) {
+      demands.push_back(
+          {flow.tenant, flow.state->get_demand_bytes(), exit_capacities[flow.satellite], flow.state->urgency});
+    }
+    for (std::size_t index = 0; auto& rates : compute_early_rates(demands, tenants_, downlink_capacity))
+      flows_[index++].early_rates = std::move(rates);
   }
 
   void add_file_arcs() {
     select_oldest_files();
-    assign_early_rates();
+    if (input_.has_strict_order) assign_early_rates();
+    const std::int64_t rank_cost = input_.has_strict_order ? kRankCost : kWeakRankCost;
     for (Flow& flow : flows_) {
       const auto add_arc = [&](std::uint32_t rank, double byte_count) {
         arcs_.push_back({ground_ + 1 + flow.pool, flow.satellite, byte_count / period_,
-                         rank / kRanksPerPriority * kPriorityCost + rank % kRanksPerPriority * kRankCost});
+                         rank / kRanksPerPriority * kPriorityCost + rank % kRanksPerPriority * rank_cost});
       };
       flow.first_arc = arcs_.size();
       FlowState state = *flow.state;
@@ -330,12 +335,14 @@ class RoundSolver {
         add_arc(state.classes.front().rank / kRanksPerPriority * kRanksPerPriority, byte_count);
         state.subtract_grant(0, byte_count);
       }
-      if (flow.early.rate > 0 && !state.classes.empty()) {
-        const DemandClass last = state.classes.back();
-        const double byte_count = std::min(flow.early.rate * period_, last.bytes);
-        add_arc(std::min(last.rank, last.rank / kRanksPerPriority * kRanksPerPriority + flow.early.size_rank),
-                byte_count);
-        state.subtract_grant(0, byte_count);
+      for (const EarlyRate& early : flow.early_rates) {
+        if (state.classes.empty()) break;
+        const DemandClass demand = early.is_for_last_files ? state.classes.back() : state.classes.front();
+        const std::uint32_t priority = demand.rank / kRanksPerPriority;
+        const double byte_count =
+            std::min(early.rate * period_, early.is_for_last_files ? demand.bytes : state.get_priority_bytes(priority));
+        add_arc(std::min(demand.rank, priority * kRanksPerPriority + early.size_rank), byte_count);
+        state.subtract_grant(early.is_for_last_files ? 0 : byte_count, early.is_for_last_files ? byte_count : 0);
       }
       for (const DemandClass& demand : state.classes) add_arc(demand.rank, demand.bytes);
       flow.end_arc = arcs_.size();

@@ -172,6 +172,7 @@ control::Summary DomainCoordinator::build_summary(TimePoint now) {
   }
   delays_.allocation.add_sample(std::exchange(max_allocation_delay_, {}));
   write_timing(summary, now);
+  summary.set_supports_strict_order(true);
   *summary.mutable_solved_round() = solved_round_;
   if (const control::UsageTable* usage = usage_.find_remote_usage(now)) *summary.mutable_remote_usage() = *usage;
 

@@ -59,6 +59,10 @@ void encode_record(const FlowState& flow, control::Flow& encoded) {
   encoded.set_express_bytes(encode_magnitude(flow.express_bytes));
   encoded.set_unused_bytes(encode_signed_magnitude(flow.unused_bytes));
   encoded.set_pending_bytes(encode_magnitude(flow.pending_bytes));
+  encoded.set_deadline_rate(encode_magnitude(flow.urgency.deadline_rate));
+  encoded.set_deadline_seconds(encode_magnitude(flow.urgency.deadline_seconds));
+  encoded.set_has_overdue_file(flow.urgency.has_overdue_file);
+  encoded.set_spool_pressure(encode_magnitude(flow.urgency.spool_pressure));
 }
 
 FlowState decode_record(const control::Flow& encoded) {
@@ -68,7 +72,9 @@ FlowState decode_record(const control::Flow& encoded) {
                  .oldest_file_time = encoded.oldest_file_time(),
                  .express_bytes = decode_magnitude(encoded.express_bytes()),
                  .unused_bytes = decode_signed_magnitude(encoded.unused_bytes()),
-                 .pending_bytes = decode_magnitude(encoded.pending_bytes())};
+                 .pending_bytes = decode_magnitude(encoded.pending_bytes()),
+                 .urgency = {decode_magnitude(encoded.deadline_rate()), decode_magnitude(encoded.deadline_seconds()),
+                             encoded.has_overdue_file(), decode_magnitude(encoded.spool_pressure())}};
   for (int index = 0; index + 1 < encoded.classes_size() && flow.classes.size() < kMaxDemandClasses; index += 2) {
     flow.classes.push_back({std::min(encoded.classes(index), kPriorityCount * kRanksPerPriority - 1),
                             decode_magnitude(encoded.classes(index + 1))});

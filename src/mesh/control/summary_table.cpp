@@ -30,6 +30,7 @@ void SummaryTable::add_summary(const control::Announcement& announcement, const 
   domain.round = round;
   domain.min_period = decode_milliseconds(summary.min_period_ms());
   domain.min_activation_delay = decode_milliseconds(summary.min_activation_delay_ms());
+  domain.supports_strict_order = summary.supports_strict_order();
   domain.remote_usage.reset();
   if (summary.has_remote_usage()) domain.remote_usage = decode_usage(summary.remote_usage());
   domain.accounts.clear();
@@ -73,6 +74,7 @@ RoundInput SummaryTable::take_input(std::uint64_t round, MemberId root) {
       usage_source = domain.coordinator;
       input.remote_usage = *domain.remote_usage;
     }
+    input.has_strict_order &= domain.supports_strict_order;
     input.period = std::max(input.period, std::min(domain.min_period, kMaxRoundPeriod));
     input.activation_delay = std::max(input.activation_delay, domain.min_activation_delay);
   }

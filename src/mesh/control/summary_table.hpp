@@ -11,6 +11,7 @@ struct DomainSummary {
   std::uint64_t sequence = 0;    ///< Of the last summary that could be applied.
   std::uint64_t round = 0;       ///< The last round for which the newest summary is current.
   bool is_missing_base = false;  ///< That one could not be applied.
+  bool supports_strict_order = false;
   DomainState satellites;
   std::map<TenantKey, TenantAccount> accounts;
   std::optional<UsageMap> remote_usage;

@@ -11,6 +11,7 @@
 #include "base/core/time.hpp"
 #include "base/core/units.hpp"
 #include "base/wire/symbol_batch.hpp"
+#include "mesh/allocation/round_input.hpp"
 
 namespace crossflow {
 
@@ -40,6 +41,8 @@ class FlowSource {
   virtual void visit_files(std::size_t flow_index, const FileVisitor& visit) const = 0;
   /// Returns when the flow's oldest file was accepted, or nullopt unless that file has waited for several seconds.
   [[nodiscard]] virtual std::optional<WallTime> find_oldest_file_time(std::size_t flow_index, TimePoint now) const = 0;
+  /// Returns one entry for each flow.
+  [[nodiscard]] virtual std::vector<FlowUrgency> list_urgencies(TimePoint now) const = 0;
   /// Returns 1 to `max_symbol_count` symbols of one generation of a ready flow, with header.block, header.row_mask and
   /// header.destination set. `deadline` is the one that the batch will carry: it is not late before then.
   /// The next file replaces an oldest one that is not in memory yet.

@@ -185,6 +185,7 @@ std::vector<FlowState> GrantTable::take_flow_states(Duration transit_time, TimeP
   const double pending_fraction =
       std::exp(-to_seconds(std::min(transit_time, now - std::exchange(sample_time_, now))) / to_seconds(transit_time));
   std::vector<FlowState> states;
+  const std::vector<FlowUrgency> urgencies = context_.source.list_urgencies(now);
   for (std::size_t index = 0; index < flows_.size(); ++index) {
     Flow& flow = flows_[index];
     FlowState state = flow.state;
@@ -199,6 +200,7 @@ std::vector<FlowState> GrantTable::take_flow_states(Duration transit_time, TimeP
     if (state.is_empty()) continue;
     if (const std::optional<WallTime> time = context_.source.find_oldest_file_time(index, now))
       state.oldest_file_time = encode_wall_time(*time);
+    state.urgency = urgencies[index];
     states.push_back(std::move(state));
   }
   std::ranges::sort(states, {}, &FlowState::tenant);

@@ -245,6 +245,14 @@ class SpoolSender final : public Sender, private TransferListener {
     return aged == nullptr ? std::nullopt : std::optional(aged->record.accept_time);
   }
 
+  [[nodiscard]] std::vector<FlowUrgency> list_urgencies(TimePoint now) const override {
+    const SpoolUsage usage = backlogged_flow_count_ > 0 ? spool_.get_usage() : SpoolUsage();
+    std::vector<FlowUrgency> urgencies;
+    for (const Flow& flow : flows_)
+      urgencies.push_back(flow.queue.compute_urgency(usage, backlogs_[urgencies.size()].tenant, now));
+    return urgencies;
+  }
+
   SymbolBatch take_batch(std::size_t flow_index, FileChoice file, std::size_t max_symbol_count, TimePoint deadline,
                          TimePoint now) override {
     Flow& flow = flows_[flow_index];

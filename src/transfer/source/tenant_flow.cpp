@@ -1,5 +1,6 @@
 #include "transfer/source/tenant_flow.hpp"
 
+#include <cmath>
 #include <ranges>
 #include <utility>
 
@@ -15,6 +16,27 @@ constexpr Duration kAgeingDelay = 5s;
 constexpr Duration kReadAheadDuration = 100ms;
 constexpr std::size_t kMinReadAheadSymbols = kMaxGenerationSymbols;
 constexpr std::size_t kMaxReadAheadFiles = 256;
+/// A file should leave this long before its deadline, which covers the relays' queues and the store.
+constexpr Duration kDeadlineMargin = 2s;
+constexpr Duration kMinDeadlineTime = 1s;
+/// Bounds the time for a flow with very many deadlines.
+constexpr std::size_t kMaxVisitedDeadlines = 4096;
+/// The spool's pressure starts at this part of its limit, and has this many steps so that few reports are needed.
+constexpr double kPressureThreshold = 0.75;
+constexpr double kPressureStepCount = 64;
+
+double compute_spool_pressure(const SpoolUsage& usage, const std::string& tenant) {
+  const auto get_ratio = [](std::uint64_t used_bytes, std::uint64_t max_bytes) {
+    return static_cast<double>(used_bytes) / static_cast<double>(std::max<std::uint64_t>({1, used_bytes, max_bytes}));
+  };
+  double fill = get_ratio(usage.used_bytes, usage.capacity_bytes);
+  if (const auto bytes = usage.tenant_bytes.find(tenant); bytes != usage.tenant_bytes.end()) {
+    const TenantLimit& limit = usage.tenant_limits.at(tenant);
+    fill = limit.is_refusing ? 1 : std::max(fill, get_ratio(bytes->second, limit.max_bytes));
+  }
+  const double pressure = std::max(0.0, fill - kPressureThreshold) / (1 - kPressureThreshold);
+  return std::ceil(pressure * kPressureStepCount) / kPressureStepCount;
+}
 
 SendOrder compute_send_order(const Transfer& transfer, std::size_t symbol_bytes) {
   // Whole symbols, as the links carry them; an empty file needs one.
@@ -77,6 +99,30 @@ void TenantFlow::visit_files(const FlowSource::FileVisitor& visit) const {
   visit_transfers(/*includes_closed=*/true, [&](const SendOrder& order, const Transfer* /*transfer*/) {
     return visit(static_cast<unsigned>(-order.negated_priority), order.unsent_bytes);
   });
+}
+
+FlowUrgency TenantFlow::compute_urgency(const SpoolUsage& usage, const std::string& tenant, TimePoint now) const {
+  if (unsent_bytes_ == 0) return {};
+  FlowUrgency urgency{.spool_pressure = compute_spool_pressure(usage, tenant)};
+  const WallTime wall_time = context_.settings.wall_clock.to_wall_time(now);
+  const int negated_priority = transfers_by_age_.begin()->first.negated_priority;
+  double byte_count = 0;
+  std::size_t file_count = 0;
+  visit_transfers(/*includes_closed=*/true, [&](const SendOrder& order, const Transfer* /*transfer*/) {
+    if (order.negated_priority != negated_priority || order.deadline == WallTime::max()) return false;
+    const bool is_last = ++file_count == kMaxVisitedDeadlines;
+    byte_count += static_cast<double>(order.unsent_bytes);
+    if (order.deadline <= wall_time) {
+      urgency.has_overdue_file = true;
+      return !is_last;
+    }
+    const Duration remaining_time = order.deadline - wall_time;
+    const double send_seconds = to_seconds(std::max(remaining_time - kDeadlineMargin, kMinDeadlineTime));
+    if (urgency.deadline_rate == 0) urgency.deadline_seconds = to_seconds(remaining_time);
+    urgency.deadline_rate = std::max(urgency.deadline_rate, byte_count / send_seconds);
+    return !is_last;
+  });
+  return urgency;
 }
 
 std::vector<TenantFlow::ReadTarget> TenantFlow::select_read_ahead(std::size_t max_symbol_count, bool may_open_files,

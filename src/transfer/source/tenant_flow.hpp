@@ -5,8 +5,8 @@
 
 namespace crossflow {
 
-/// Files go by priority, then shortest remaining first. The oldest file of the highest priority has grants of its own,
-/// so that a stream of small files cannot starve it.
+/// Files go by priority, then by deadline, then shortest remaining first. The oldest file of the highest priority has
+/// grants of its own, so that a stream of small files cannot starve it.
 class TenantFlow {
  public:
   struct ReadTarget {
@@ -28,6 +28,8 @@ class TenantFlow {
   void record_sent(FileChoice file, std::size_t symbol_count, TimePoint now);
   [[nodiscard]] bool is_behind_others(const Transfer& transfer, TimePoint now) const;
   void visit_files(const FlowSource::FileVisitor& visit) const;
+  /// `usage` is that of the spool, and `tenant` names this flow in it.
+  [[nodiscard]] FlowUrgency compute_urgency(const SpoolUsage& usage, const std::string& tenant, TimePoint now) const;
 
   /// Returns the transfers that will send in the near future, and how many symbols each should have in memory. Their
   /// total follows the flow's recent rate, up to about `max_symbol_count`.

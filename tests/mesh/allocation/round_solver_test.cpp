@@ -101,6 +101,50 @@ TEST_F(LinkLimitedFlowTest, TakesAtMostHalfOfItsTenantsShareAndNothingOfAnother)
   EXPECT_NEAR(get_granted_ratio(0), 0.5, 0.001);
 }
 
+/// Tenant 7 has short files on satellite 0, and long ones on the satellites 1 and 2. Tenant 8 has half of the downlink.
+class UrgentFlowTest : public RoundSolverTest {
+ protected:
+  void run_urgent_round(FlowUrgency first, FlowUrgency second, std::uint32_t short_rank = kRanksPerPriority + 30) {
+    for (SatelliteState& satellite : input.satellites) satellite.flows.clear();
+    add_flow(0, 7, {short_rank, 1e9});
+    add_flow(0, 8);
+    add_flow(1, 7).urgency = first;
+    add_flow(2, 7).urgency = second;
+    output = solve_round(input);
+    EXPECT_NEAR(output.satellites[0].grants.back().next_file_rate.to_bytes_per_second(), kDownlinkRate / 2, 1000);
+  }
+};
+
+TEST_F(UrgentFlowTest, ADistantDeadlineTakesLittleOfTheShare) {
+  run_urgent_round({}, {.deadline_rate = kDownlinkRate / 100, .deadline_seconds = 1000});
+  EXPECT_NEAR(get_granted_ratio(2), 0.04, 0.001);
+}
+
+TEST_F(UrgentFlowTest, TheEarliestDeadlineMayTakeTheWholeShare) {
+  run_urgent_round({.deadline_rate = kDownlinkRate, .deadline_seconds = 11, .spool_pressure = 1},
+                   {.deadline_rate = kDownlinkRate, .deadline_seconds = 10});
+  EXPECT_NEAR(get_granted_ratio(2), 0.5, 0.001);
+}
+
+TEST_F(UrgentFlowTest, TheFullestSpoolGetsHalfOfTheShareBeforeAnOverdueFile) {
+  run_urgent_round({.has_overdue_file = true, .spool_pressure = 0.5}, {.spool_pressure = 0.6});
+  EXPECT_EQ(get_granted_ratio(1), 0);
+  EXPECT_NEAR(get_granted_ratio(2), 0.25, 0.001);
+  run_urgent_round({.has_overdue_file = true}, {});
+  EXPECT_NEAR(get_granted_ratio(1), 0.25, 0.001);
+}
+
+TEST_F(UrgentFlowTest, WaitsForAHigherPriority) {
+  run_urgent_round({.spool_pressure = 1}, {.deadline_rate = kDownlinkRate, .deadline_seconds = 1}, /*short_rank=*/60);
+  EXPECT_EQ(get_granted_ratio(1) + get_granted_ratio(2), 0);
+}
+
+TEST_F(UrgentFlowTest, IsIgnoredBesideACoordinatorThatCannotOrderIt) {
+  input.has_strict_order = false;
+  run_urgent_round({.spool_pressure = 1}, {.deadline_rate = kDownlinkRate, .deadline_seconds = 1});
+  EXPECT_EQ(get_granted_ratio(1) + get_granted_ratio(2), 0);
+}
+
 TEST_F(RoundSolverTest, RepaysTheTransitTimeOfOneBacklogDuringTheNextOne) {
   const auto get_ratio_after_transit = [&](double pending_bytes) {
     input.accounts.clear();

@@ -62,6 +62,7 @@ class ForwarderTest : public testing::Test, public Egress, public GroundRoutes, 
     if (visit(1, flows[flow_index].unsent_bytes - last_file_bytes) && last_file_bytes > 0) visit(1, last_file_bytes);
   }
   std::optional<WallTime> find_oldest_file_time(std::size_t, TimePoint) const override { return std::nullopt; }
+  std::vector<FlowUrgency> list_urgencies(TimePoint) const override { return std::vector<FlowUrgency>(flows.size()); }
   SymbolBatch take_batch(std::size_t flow_index, FileChoice, std::size_t max_symbol_count, TimePoint,
                          TimePoint) override {
     return {{.block = {.stream_id = flow_index, .generation_index = 1}, .row_mask = make_low_mask(max_symbol_count)}};

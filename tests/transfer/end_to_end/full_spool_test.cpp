@@ -63,6 +63,40 @@ TEST_F(FullSpoolTest, GroundDecidesTheOutcomeOfADiscardedFile) {
   EXPECT_TRUE(network_.deliver_file(spooled_));
 }
 
+TEST_F(FullSpoolTest, EveryTenantReportsPressureFromThreeQuartersOfTheSpool) {
+  const auto get_pressure = [&](std::size_t flow_index) {
+    return network_.get_sender().list_urgencies(network_.now).at(flow_index).spool_pressure;
+  };
+  EXPECT_EQ(get_pressure(0), 0);
+  network_.submit_file({.file_id = "other", .size = 75'000, .tenant = "beta"});
+  EXPECT_GE(get_pressure(0), 0.5);
+  EXPECT_LT(get_pressure(0), 1);
+  EXPECT_GE(get_pressure(1), 0.5);
+  EXPECT_FALSE(is_admitted(urgent_));
+  EXPECT_EQ(get_pressure(0), 1);
+}
+
+TEST(DeadlineTest, ASourceReportsTheRateThatMeetsAllDeadlinesOfItsHighestPriority) {
+  TransferNetwork network({.ground_count = 1});
+  network.settings.symbols_per_step = 0;
+  const auto add_file = [&](const char* file_id, std::uint64_t size, Priority priority, Duration remaining_time) {
+    TestContentReader contents(1, size);
+    const WallTime deadline = WallClock().to_wall_time(network.now) + remaining_time;
+    Result<AcceptedFile> file = network.sources[0].intake->accept_file(
+        {"alpha", file_id, "", priority, size, {}, deadline}, contents, [] { return WallTime(); });
+    network.get_sender().handle_accepted(std::move(file.value()), network.now);
+    return network.get_sender().list_urgencies(network.now).at(0);
+  };
+  network.run_for(10s);
+  EXPECT_EQ(add_file("overdue", 100'000, Priority::Normal, -1s), FlowUrgency{.has_overdue_file = true});
+  add_file("first", 100'000, Priority::Normal, 22s);
+  add_file("second", 800'000, Priority::Normal, 52s);
+  add_file("third", 100'000, Priority::Normal, 1000s);
+  const FlowUrgency urgency = add_file("bulk", 900'000, Priority::Bulk, 3s);
+  EXPECT_NEAR(urgency.deadline_rate, 1e6 / 50, 200);
+  EXPECT_EQ(urgency.deadline_seconds, 22);
+}
+
 TEST(DeadlineTest, OrdersTheFilesOfOnePriorityAcrossARestart) {
   TransferNetwork network({.ground_count = 1});
   const auto accept_file = [&](const char* file_id, std::uint64_t size, Priority priority,
