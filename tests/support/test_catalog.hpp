@@ -36,9 +36,11 @@ class TestCatalog : public OpenCatalog {
   /// As a recovery does before it imports the journals.
   void start_epoch() {
     ++epoch_;
-    run_write({{"INSERT INTO epochs VALUES ($1, 0)", {epoch_}},
-               {"INSERT INTO cursor_limits SELECT tenant, $1, MAX(sequence) FROM releases GROUP BY tenant", {epoch_}},
-               {"UPDATE catalog_state SET epoch = $1, is_recovered = 1, incarnation = get_incarnation()", {epoch_}}});
+    run_write(
+        {{"INSERT INTO epochs VALUES ($1, 0)", {epoch_}},
+         {"INSERT INTO cursor_limits SELECT tenant, $1, MAX(sequence) FROM releases GROUP BY tenant", {epoch_}},
+         {"UPDATE catalog_state SET epoch = $1, loss_epoch = $1, is_recovered = 1, incarnation = get_incarnation()",
+          {epoch_}}});
   }
 
   /// The content is the file ID.

@@ -1,12 +1,13 @@
 """Direct access to the catalog of a fleet whose first store is its store_directory, on either database."""
 
+import shutil
 import sqlite3
 import subprocess
 from collections.abc import Iterator
 from contextlib import closing, contextmanager
 from pathlib import Path
 
-from local_fleet import LocalFleet, wait_until
+from local_fleet import BINARY, LocalFleet, wait_until
 
 PSQL_COMMAND = ["psql", "--no-psqlrc", "--quiet", "--no-align", "--tuples-only", "--set=ON_ERROR_STOP=1"]
 
@@ -84,3 +85,20 @@ def restore_catalog(fleet: LocalFleet) -> None:
         backup_path.rename(path)
     else:
         subprocess.run(["pg_restore", "--single-transaction", "--dbname", fleet.catalog, backup_path], check=True)
+
+
+def back_up_store(fleet: LocalFleet) -> None:
+    subprocess.run(["cp", "-a", fleet.store_directory, fleet.directory / "store-backup"], check=True)
+
+
+def restore_store(fleet: LocalFleet) -> None:
+    shutil.rmtree(fleet.store_directory)
+    (fleet.directory / "store-backup").rename(fleet.store_directory)
+
+
+def adopt_store(fleet: LocalFleet) -> None:
+    """Starts the node "ground", and returns once the catalog answers queries."""
+    ground = fleet.nodes["ground"]
+    ground.start()
+    for arguments in ["store", "adopt", "--socket", ground.socket_path], ["usage", "--store", fleet.store_directory]:
+        wait_until(lambda: subprocess.run([BINARY, *arguments], capture_output=True).returncode == 0, interval_s=0.2)

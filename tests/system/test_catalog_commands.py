@@ -113,7 +113,7 @@ def test_tenant_reads_only_its_own_releases_through_the_socket(site, fleet):
         assert result.returncode != 0 and OTHER_TENANT not in result.stdout, arguments
     if not site.postgres:  # That server trusts every local user.
         assert "scene" in run_as_tenant(f"{program} releases list --store store --tenant {TENANT}").stdout
-        assert "--socket" in run_as_tenant(f"./{BINARY.name} releases list --store store --tenant {TENANT}").stderr
+        assert "--tenant" in run_as_tenant(f"./{BINARY.name} releases list --store store").stderr
         assert run_as_tenant(f"cat {next(site.directory.glob('catalog-*-wal'))}").returncode != 0
 
 

@@ -213,7 +213,7 @@ def test_command_of_an_outage_reaches_the_journal_so_that_a_restore_is_refused(f
     hidden_path = fleet.store_directory.rename(fleet.directory / "hidden")
     subprocess.run(["cp", "-a", hidden_path, fleet.directory / "backup"], check=True)
     wait_until(lambda: "store" in operator.ground.get_faults())
-    operator.run_command("list-watched", "source", "--no-wait", exit_code=4)
+    operator.run_command("list-watched", "source", "--no-wait")  # The catalog has it.
     hidden_path.rename(fleet.store_directory)
     wait_until(lambda: run_sql(fleet, "SELECT 1 FROM files WHERE tenant = 'crossflow-history-events'"))
     wait_until(lambda: not operator.ground.get_faults())

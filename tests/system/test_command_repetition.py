@@ -6,7 +6,7 @@ from contextlib import contextmanager
 
 import pytest
 
-from catalog_access import run_sql
+from catalog_access import adopt_store, back_up_catalog, back_up_store, restore_catalog, restore_store
 from fleet_operator import configure_commanded_fleet, start_commanded_fleet
 from local_fleet import TENANT, LocalFleet, wait_until
 from test_interrupted_commands import ORDER, get_states
@@ -14,16 +14,17 @@ from test_interrupted_commands import ORDER, get_states
 
 @contextmanager
 def forget_later_log_entries(fleet: LocalFleet) -> Iterator[None]:
-    """As a restore of both the catalog and the stores does, which also loses the withdrawals."""
+    """Restores the store too, because its journal has the withdrawals."""
     ground = fleet.nodes["ground"]
     ground.stop()
-    [last_name] = run_sql(fleet, "SELECT MAX(name) FROM documents WHERE name LIKE 'commands/log.1/%'")
+    back_up_catalog(fleet)
+    back_up_store(fleet)
     ground.start()
     yield
     ground.stop()
-    run_sql(fleet, f"DELETE FROM documents WHERE name LIKE 'commands/log.1/%' AND name > '{last_name}'")
-    run_sql(fleet, "DELETE FROM files WHERE tenant = 'crossflow-history-events' AND file_id LIKE 'withdrawal-%'")
-    ground.start()
+    restore_catalog(fleet)
+    restore_store(fleet)
+    adopt_store(fleet)
 
 
 @pytest.mark.parametrize("product_id, exit_code, state", [("orbit", 6, "queued"), ("other", 0, "paused")])

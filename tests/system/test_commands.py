@@ -249,10 +249,11 @@ def test_cancelled_product_is_not_released_before_its_satellite_has_the_command(
 
 
 def test_cancellation_is_unconfirmed_until_the_ledger_has_it(fleet: LocalFleet, operator: Operator) -> None:
-    fleet.nodes["source"].stop()
     operator.ground.stop()
     with refuse_rows(fleet, "claims", "INSERT", "tenant", TENANT):  # The command log still works.
         operator.ground.start()
+        operator.wait_for_nodes("source")
+        fleet.nodes["source"].stop()
         status = operator.run_json("cancel", ORDER, "--node", "source", "--no-wait", exit_code=4)
         assert not status["is_confirmed"] and not operator.get_command(status["id"])["is_confirmed"]
         wait_until(lambda: read_documents(fleet, "commands/log.1/"))

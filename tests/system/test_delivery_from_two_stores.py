@@ -101,12 +101,12 @@ def test_backup_in_place_of_the_second_store_skips_no_removal(pair):
     assert not pair.list_second_ids()
 
 
-@pytest.mark.parametrize("call", ["/stat", "/rename"])
+@pytest.mark.parametrize("call", ["/stat", "fsync"])
 def test_removal_is_repeated_after_an_unmount_that_follows_the_check_of_its_store(pair, call):
     pair.deliver_files()
     pair.ground.stop()
     path = pair.second_store / TENANT / min(pair.second_ids)
-    options = ["-P", path, "-e", f"inject={call}:signal=STOP:when=1"]
+    options = ["-P", path if call == "/stat" else path.parent, "-e", f"inject={call}:signal=STOP:when=1"]
     with pause_delivery(pair, options, [*pair.command, "--remove-after", "0s"]) as process:
         volume = pair.second_store.rename(pair.directory / "unmounted")
         finish_process(process)

@@ -1,12 +1,11 @@
 """Delivery omits no file despite a damaged journal, a lost catalog, a restored store or a rejected event."""
 
-import shutil
 import subprocess
 
 import pytest
 import test_tenant_delivery
-from catalog_access import back_up_catalog, remove_catalog, restore_catalog
-from local_fleet import BINARY, wait_until
+from catalog_access import adopt_store, back_up_catalog, back_up_store, remove_catalog, restore_catalog, restore_store
+from local_fleet import wait_until
 from test_delivery_progress import send_member
 from test_delivery_safety import DELIVER_COMMAND, list_stored_ids
 from test_tenant_delivery import read_tree
@@ -18,13 +17,6 @@ DELIVER_AND_REMOVE = "deliver", "--to", "inbox", "--remove-after", "0s"
 @pytest.fixture(autouse=True)
 def bypass_http_proxy(monkeypatch):
     monkeypatch.setenv("no_proxy", "*")
-
-
-def adopt_store(site):
-    site.ground.start()
-    command = [BINARY, "store", "adopt", "--socket", site.ground.socket_path]
-    wait_until(lambda: subprocess.run(command, capture_output=True).returncode == 0, interval_s=0.2)
-    wait_until(lambda: subprocess.run([BINARY, "usage", "--store", "store"], cwd=site.directory).returncode == 0)
 
 
 @pytest.mark.parametrize("fault", ["damaged entry", "lost entry", "restored catalog", "lost catalog"])
@@ -51,7 +43,7 @@ def test_no_command_omits_a_file_whose_first_record_is_lost(site, fault):
         expected_ids.add("last")
     else:
         remove_catalog(site.fleet)
-        adopt_store(site)
+        adopt_store(site.fleet)
     repeated_ids = {"first"} if fault == "lost catalog" else set()
     assert site.read_json("releases", "backlog")[0]["file_count"] == len(expected_ids | repeated_ids)
     assert site.read_json("usage")[0]["file_count"] == len(expected_ids) + 1
@@ -62,16 +54,6 @@ def test_no_command_omits_a_file_whose_first_record_is_lost(site, fault):
     assert len(read_tree(site.inbox)) == len(expected_ids) + 1
 
 
-def back_up_store(site):
-    site.ground.stop()
-    subprocess.run(["cp", "-a", "store", "backup"], cwd=site.directory, check=True)
-
-
-def restore_store(site):
-    shutil.rmtree(site.directory / "store")
-    (site.directory / "backup").rename(site.directory / "store")
-
-
 def test_restored_store_repeats_no_delivery_and_keeps_the_retries(site):
     site.send_file("removed")
     site.run_releases(*DELIVER_AND_REMOVE)
@@ -80,13 +62,14 @@ def test_restored_store_repeats_no_delivery_and_keeps_the_retries(site):
     (site.inbox / "taken").unlink()
     site.send_file("failed")
     site.run_releases("deliver", "--to", "missing", exit_code=1)
-    back_up_store(site)
+    site.ground.stop()
+    back_up_store(site.fleet)
     site.ground.start()
     site.send_file("lost")
     site.run_releases("deliver", "--to", "inbox", "lost")
     site.ground.stop()
-    restore_store(site)
-    adopt_store(site)
+    restore_store(site.fleet)
+    adopt_store(site.fleet)
     assert site.run_releases(*DELIVER_AND_REMOVE) == ["failed"]
     assert sorted(read_tree(site.inbox)) == ["failed", "lost", "removed"] and list_stored_ids(site) == []
     assert site.read_json("releases", "backlog")[0]["file_count"] == 0
@@ -94,15 +77,16 @@ def test_restored_store_repeats_no_delivery_and_keeps_the_retries(site):
 
 def test_delivery_that_a_restore_has_lost_proves_no_copy_of_the_release_with_its_position(site):
     site.send_file("first")
-    back_up_store(site)
+    site.ground.stop()
+    back_up_store(site.fleet)
     back_up_catalog(site.fleet)
     site.ground.start()
     site.send_file("lost", "scene")
     site.run_releases("deliver", "--to", "inbox")
     site.ground.stop()
     restore_catalog(site.fleet)
-    restore_store(site)
-    adopt_store(site)
+    restore_store(site.fleet)
+    adopt_store(site.fleet)
     site.send_file("other", "scene")
     site.run_releases(*DELIVER_AND_REMOVE)
     assert read_tree(site.inbox) == {"first": "first", "scene": "lost", "by-id/other/scene": "other"}
@@ -138,3 +122,14 @@ def test_product_has_a_location_only_if_its_files_are_there(site, webhook):
     site.run_releases("deliver", "--to", "inbox", *webhook.options)
     products = [event["data"] for event in webhook.events if "product" in event["data"]]
     assert {data["product"]: data.get("location") for data in products} == {"free": f"{site.inbox}/free", "taken": None}
+
+
+def test_equal_files_each_get_a_copy_after_a_restart(site):
+    for file_id in "first", "second":
+        site.send_file(file_id, "done", content="")
+    site.run_releases("deliver", "--to", "inbox", "first")
+    site.ground.stop()
+    site.ground.start()
+    site.send_file("later")
+    site.run_releases("deliver", "--to", "inbox")
+    assert sorted(read_tree(site.inbox)) == ["by-id/second/done", "done", "later"]

@@ -4,12 +4,13 @@ import json
 import os
 import shutil
 import subprocess
+from datetime import UTC, datetime
 from pathlib import Path
 from xml.etree import ElementTree
 
 import pytest
 from catalog_access import find_sqlite_path
-from local_fleet import BINARY, TENANT, LocalFleet, run_crossflow
+from local_fleet import BINARY, TENANT, LocalFleet, run_crossflow, wait_until
 from minio_server import ACCESS_KEY_ID, BUCKET, MINIO_PROGRAM, SECRET_ACCESS_KEY, MinioServer
 
 pytestmark = pytest.mark.skipif(
@@ -154,3 +155,59 @@ def test_printed_policy_follows_the_region_and_the_key(fleet: LocalFleet, monkey
     assert resources["s3:ListBucket"] == "arn:aws-us-gov:s3:::imagery"
     assert resources["kms:Decrypt"] == "arn:aws-us-gov:kms:us-gov-west-1:*:key/*"
     assert statements[-1]["Condition"]["ForAnyValue:StringEquals"] == {"kms:ResourceAliases": "alias/imagery"}
+
+
+def test_tenant_gets_the_answers_of_the_operator_from_the_store_alone(fleet: LocalFleet) -> None:
+    source, ground = fleet.add_chain(), fleet.nodes["ground"]
+    fleet.start_nodes()
+    fleet.directory.chmod(0o755)
+    work_directory = fleet.directory / "work"
+    work_directory.mkdir()
+    os.chown(work_directory, USER_ID, -1)
+    for path in BINARY, fleet.directory / "keys/ca.crt":
+        shutil.copy(path, work_directory)
+    options = "--json", "--store", fleet.store_directory, "--tenant", TENANT
+
+    def send_files(batch: str, file_count: int) -> list[str]:
+        (fleet.directory / batch).mkdir()
+        for index in range(file_count):
+            (fleet.directory / batch / str(index)).write_text(batch)
+        transfers = source.send_files("--wait", "--metadata", f"batch={batch}", fleet.directory / batch)
+        return sorted({transfer["file_id"] for transfer in transfers})
+
+    def run_as_tenant(*arguments: str, exit_code: int = 0) -> str:
+        result = subprocess.run([f"./{BINARY.name}", *arguments, *options], cwd=work_directory, capture_output=True,
+                                text=True, user=USER_ID, group=group_id)
+        assert result.returncode == exit_code, result.stderr
+        return result.stdout
+
+    def list_new_ids() -> list[str]:
+        lines = run_as_tenant("releases", "list", "--cursor", "cursor").splitlines()
+        return sorted(json.loads(line)["file_id"] for line in lines)
+
+    first_ids = send_files("first", 300)
+    _, group_id = grant_access(fleet, fleet.store_directory)
+    head_path = fleet.store_directory / ".crossflow/log" / TENANT / "head"
+    wait_until(head_path.exists)
+    assert list_new_ids() == first_ids
+    middle_time = datetime.now(UTC).isoformat()
+    second_ids = send_files("second", 100)
+    ground.stop()
+    assert list_new_ids() == second_ids and list_new_ids() == []
+    for arguments in [[], ["--since", middle_time], ["--until", middle_time], ["--metadata", "batch=second"],
+                      [first_ids[0], second_ids[0]]]:
+        expected_output = run_crossflow("releases", "list", *arguments, *options).stdout
+        assert expected_output and run_as_tenant("releases", "list", *arguments) == expected_output
+    expected_usage = json.loads(run_crossflow("usage", "--since", middle_time, *options).stdout)
+    assert json.loads(run_as_tenant("usage", "--since", middle_time)) == expected_usage | {"entitled_bytes": None}
+    run_as_tenant("releases", "list", "unknown", exit_code=5)
+    run_as_tenant("releases", "fetch", "--ca", "ca.crt", "--output", "output")
+    assert len(os.listdir(work_directory / "output" / TENANT)) == 400
+
+    head_path.with_name("1").write_text("damaged")
+    run_as_tenant("releases", "list", exit_code=1)
+    head_path.unlink()
+    run_as_tenant("releases", "list", exit_code=4)
+    ground.start()
+    wait_until(head_path.exists)
+    assert len(run_as_tenant("releases", "list").splitlines()) == 400 and list_new_ids() == []

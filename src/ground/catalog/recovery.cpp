@@ -301,8 +301,10 @@ Result<> Recovery::finish_epoch(const CatalogState& state, BatchResults results)
   // Only now does the catalog have every claim that can exclude another.
   RETURN_IF_ERROR(run_step(
       [&](std::size_t index) { return close_earlier_sessions(database_, *locations_[index].store, state, index); }));
-  return write_in_epoch(database_, state.epoch,
-                        {"UPDATE catalog_state SET is_recovered = 1, complete_history_id = get_history_id()"});
+  return write_in_epoch(
+      database_, state.epoch,
+      {"UPDATE catalog_state SET is_recovered = 1, complete_history_id = get_history_id(), loss_epoch ="
+       " CASE WHEN epoch = 1 OR complete_history_id = get_history_id() THEN loss_epoch ELSE epoch END"});
 }
 
 BatchResults Recovery::check_stores(const CatalogState& state, const KnownStores& heads, bool has_timeout) {

@@ -9,9 +9,10 @@ CREATE TABLE IF NOT EXISTS catalog_state (
   incarnation TEXT NOT NULL,            -- The value of get_incarnation() at the start of the epoch.
   is_recovered BIGINT NOT NULL,         -- While it is 0, `files` and `releases` may be incomplete.
   claim_number BIGINT NOT NULL,         -- Of the latest claim. It never repeats, because it starts with the epoch.
-  complete_history_id TEXT NOT NULL     -- The value of get_history_id() that lacks no claim of any journal, or ''.
+  complete_history_id TEXT NOT NULL,    -- The value of get_history_id() that lacks no claim of any journal, or ''.
+  loss_epoch BIGINT NOT NULL            -- The latest epoch whose recovery may have followed a loss of transactions.
 );
-INSERT INTO catalog_state VALUES (1, 1, 0, '', 0, 0, '') ON CONFLICT DO NOTHING;
+INSERT INTO catalog_state VALUES (1, 1, 0, '', 0, 0, '', 0) ON CONFLICT DO NOTHING;
 
 -- Always empty. A transaction aborts itself by inserting NULL, so it needs no round trip while it holds the lock.
 CREATE TABLE IF NOT EXISTS assertions (is_satisfied BIGINT NOT NULL);

@@ -9,7 +9,7 @@ constexpr std::string_view kStateNames[] = {"waiting", "staged", "published", "f
 constexpr std::string_view kFileCondition = "files.tenant = $1 AND files.file_id = $2 AND outcome <> 'lost'";
 constexpr std::int64_t kPageReleaseCount = 1000;
 /// The columns of make_query() that precede kFileColumns.
-constexpr std::size_t kDeliveryColumnCount = 8;
+constexpr std::size_t kDeliveryColumnCount = 9;
 
 std::string_view get_name(DeliveryState state) { return kStateNames[static_cast<std::size_t>(state)]; }
 
@@ -65,7 +65,8 @@ Result<Backlog> read_backlog(const CatalogReader& reader, const std::string& ten
 
 std::string DeliveryTable::make_query(std::string_view condition) {
   return fmt::format(
-      "SELECT ready_time, deliveries.sequence, state, repetition_count, destination, path, handle, session_id, {}, "
+      "SELECT ready_time, deliveries.sequence, state, repetition_count, destination, path, handle, session_id,"
+      " (SELECT loss_epoch FROM catalog_state), {}, "
       "location FROM "
       "deliveries"
       " JOIN releases ON releases.tenant = deliveries.tenant AND releases.sequence = deliveries.sequence"
@@ -81,7 +82,7 @@ Result<DeliveryRow> DeliveryTable::parse_delivery(const CatalogReader& reader, c
       .state = static_cast<DeliveryState>(std::ranges::find(kStateNames, row[2].get_text()) - kStateNames),
       .repetition_count = row[3].get_integer(),
       .copy = {row[4].get_text(), row[5].get_text(), row[6].get_text()},
-      .precedes_epoch = std::cmp_less(get_session_epoch(row[7].get_unsigned()), reader.get_epoch())};
+      .precedes_loss = get_session_epoch(row[7].get_unsigned()) < row[8].get_unsigned()};
   ASSIGN_OR_RETURN(delivery.release, reader.parse_release(SqlRow(row.begin() + kDeliveryColumnCount, row.end())));
   return delivery;
 }

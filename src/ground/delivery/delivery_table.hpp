@@ -32,7 +32,7 @@ struct DeliveryRow {
   DeliveryState state = DeliveryState::Waiting;
   std::int64_t repetition_count = 0;
   DeliveryCopy copy;
-  bool precedes_epoch = false;  ///< It was released before the last recovery, which may have followed a restore.
+  bool precedes_loss = false;  ///< The catalog may have lost an earlier delivery of it, as by a restore.
 };
 
 /// Blocking and thread-safe. Concurrent writes share a transaction.

@@ -107,7 +107,7 @@ Result<bool> FileDelivery::copy_file(DeliveryRow& delivery) {
 Result<std::optional<DeliveryCopy>> FileDelivery::find_earlier_copy(const DeliveryRow& delivery,
                                                                     const Result<PathReservation>& free_path) const {
   // Otherwise a file with the same name and content is another release, or the copy that --again should repeat.
-  if (!delivery.precedes_epoch || delivery.repetition_count > 0) return std::nullopt;
+  if (!delivery.precedes_loss || delivery.repetition_count > 0) return std::nullopt;
   if (!free_path && free_path.error().code != ErrorCode::NotFound && free_path.error().code != ErrorCode::Conflict)
     return std::nullopt;
   Destination& destination = *targets_.destination;

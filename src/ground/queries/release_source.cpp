@@ -58,8 +58,9 @@ Result<> add_store(BlobStore& store, CatalogAddress& address) {
   // The store of another catalog must not stand in for this one's, because a delivery removes files from it.
   std::error_code error;
   if (location != address.location && !std::filesystem::equivalent(location, *address.location, error)) return {};
-  address.store_locations[store_id] =
-      store.is_remote() ? store.get_location() : std::filesystem::absolute(store.get_location(), error).string();
+  address.store_locations.try_emplace(  // A later store with the same ID is a copy.
+      store_id,
+      store.is_remote() ? store.get_location() : std::filesystem::absolute(store.get_location(), error).string());
   return {};
 }
 
