@@ -678,6 +678,7 @@ components:
         policy_version: { type: integer }
         plan_version: { type: integer }
         revocation_count: { type: integer }
+        encryption: { enum: [unsupported, "off", installation, daily, reserve, unknown], description: "The key for which a satellite encrypts. Another node is daily once it has the ground's keys." }
         journal_id: { type: [string, "null"], description: In hexadecimal. Each command for the satellite names it. }
         faults:
           type: array

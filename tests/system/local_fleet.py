@@ -3,6 +3,7 @@
 import http.client
 import json
 import os
+import re
 import signal
 import socket
 import subprocess
@@ -56,6 +57,12 @@ def find_free_port(kind: socket.SocketKind = socket.SOCK_DGRAM) -> int:
         return int(probe.getsockname()[1])
 
 
+def remove_installation_key(key_directory: Path) -> None:
+    """Leaves the CA's files as version 0.3.0 creates them."""
+    for path in key_directory / "ca.crt", key_directory / "ca.key":
+        path.write_text(re.sub(r"Installation-Key: \w+\n", "", path.read_text()))
+
+
 @dataclass
 class Response:
     status: int
@@ -73,13 +80,24 @@ class Node:
     def __init__(self, directory: Path, name: str, settings: dict[str, Any]) -> None:
         self.settings = settings
         self.environment: dict[str, str] = {}
-        self.binary: Path | None = None  # Replaces BINARY for the node, but not for its clients.
+        self._binary: Path | None = None
         self.command_prefix: list[str] = []  # A program that sets up the process, and then executes the node.
         self.configuration_path = directory / f"{name}.toml"
         self.log_path = directory / f"{name}.log"
         self.socket_path = directory / name / "api.sock"
         self.process: subprocess.Popen[bytes] | None = None
         self.catalog = "sqlite"  # As for LocalFleet.
+
+    @property
+    def binary(self) -> Path | None:
+        """Replaces BINARY for the node, but not for its clients."""
+        return self._binary
+
+    @binary.setter
+    def binary(self, binary: Path | None) -> None:
+        self._binary = binary
+        if binary not in (None, BINARY) and "store" in self.settings:  # Such a ground node's CA is as old as it is.
+            remove_installation_key(self.configuration_path.parent / "keys")
 
     def write_configuration(self) -> Path:
         settings = dict(self.settings)

@@ -4,6 +4,7 @@
 #include "mesh/forwarding/ground_selector.hpp"
 #include "mesh/link/link_types.hpp"
 #include "testbed/simulator/omitted_payload.hpp"
+#include "transfer/format/stream_envelope.hpp"
 
 namespace crossflow {
 namespace {
@@ -64,13 +65,21 @@ void TransferNetwork::restart_source(std::size_t index) {
   source.file_system = source.disk.mount_file_system();
   settings.spool.seed = random();
   source.spool = Spool::open(*source.file_system, settings.spool).value();
-  const auto policy = std::make_shared<FleetPolicy>(FleetPolicy{{"alpha", {}}, {"beta", {}}});
+  const auto policy = std::make_shared<FleetPolicy>(
+      FleetPolicy{{"alpha", {}}, {"beta", {}}, {std::string(kMaxIdentifierBytes, 't'), {}}});
   source.intake = std::make_unique<Intake>(settings.intake, *source.spool, policy, random());
   source.sender = Sender::create(settings.sender, *source.spool, *source.credentials, *source.executor, random(), now);
   source.sender->load_records(source.spool->list_records({.limit = SIZE_MAX}).value(), now);
   source.sender->set_state_listener(
       [this](const TransferStatus& status, TimePoint) { finished_file_ids.push_back(status.key.file_id); });
   source.sender->set_path_available(true, now);
+  if (settings.ground_key) start_encryption(index);
+}
+
+void TransferNetwork::start_encryption(std::size_t index) {
+  const StreamPrivateKey ephemeral_key{{0, 2, static_cast<std::uint8_t>(index)}};
+  sources[index].sender->set_stream_sealer(
+      StreamSealer::create(ephemeral_key, derive_public_key(*settings.ground_key)).value(), now);
 }
 
 void TransferNetwork::stop_ground(std::size_t index) {
@@ -104,6 +113,8 @@ void TransferNetwork::restart_ground(std::size_t index) {
   ReceiverObserver* observer = this;
   ground.receiver = std::make_unique<Receiver>(settings.receiver, *ground.store, *ground.scratch, *ground.credentials,
                                                *ground.blocking_executor, observer, random(), now);
+  if (settings.ground_key)
+    ground.receiver->set_stream_keys({{derive_public_key(*settings.ground_key), *settings.ground_key}}, true, now);
 }
 
 void TransferNetwork::restart_all_grounds() {

@@ -7,6 +7,7 @@
 #include <functional>
 #include <map>
 
+#include "base/crypto/stream_keys.hpp"
 #include "ground/store/delivery_store.hpp"
 #include "testbed/scenario/generated_content.hpp"
 #include "testbed/simulated_credentials/simulated_credentials.hpp"
@@ -71,6 +72,7 @@ struct TransferNetworkSettings {
   SpoolSettings spool{.directory = "spool"};
   SenderSettings sender;  ///< Its symbol format applies to the intake and the receivers too.
   ReceiverSettings receiver;
+  std::optional<StreamPrivateKey> ground_key = StreamPrivateKey{{0, 1}};  ///< Each node that starts uses it.
   Duration lease_duration = 72h;
   Duration step_interval = 10ms;
   Duration delay = 30ms;  ///< One way.
@@ -105,6 +107,8 @@ class TransferNetwork : public VirtualTimeDriver, private ReceiverObserver {
 
   /// Cuts the power first.
   void restart_source(std::size_t index = 0);
+  /// Lets the source encrypt for settings.ground_key.
+  void start_encryption(std::size_t index = 0);
   void stop_ground(std::size_t index);
   void restart_ground(std::size_t index);
   void restart_all_grounds();

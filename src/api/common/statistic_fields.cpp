@@ -103,6 +103,8 @@ StatisticFields<ReceiverCounters> get_statistic_fields(const ReceiverCounters&) 
       {"stored_segments", Counter, &Record::stored_segments, "Verified segments written to the delivery store."},
       {"stored_bytes", Counter, &Record::stored_bytes, "Bytes of verified segments."},
       {"corrupt_segments", Counter, &Record::corrupt_segments, "Segments that failed their hash or format check."},
+      {"unknown_key_segments", Counter, &Record::unknown_key_segments,
+       "Segments whose key the ground has erased or lost."},
       {"expired_segments", Counter, &Record::expired_segments, "Incomplete segments that were dropped."},
       {"deferred_segments", Counter, &Record::deferred_segments,
        "Segments dropped because their file cannot be stored while others can. Their source sends them again."},

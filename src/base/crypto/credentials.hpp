@@ -9,13 +9,18 @@
 
 namespace crossflow {
 
+struct InstallationKey;
+
 /// A signature is valid only for the purpose that it was made for.
 enum class SignaturePurpose : std::uint8_t {
   Receipt,        ///< Verifies only with the certificate of a ground node.
   Release,        ///< The statement that is stored with a released file. Verifies as Receipt does.
   FleetDocument,  ///< Verifies only with the certificate of an operator, whose identity has Role::Ground.
   CommandResult,  ///< Verifies only with the certificate of a satellite.
-  CommandPermit   ///< Verifies as Receipt does.
+  CommandPermit,  ///< Verifies as Receipt does.
+  StreamKeys,     ///< This and the next two verify as Receipt does.
+  StreamKeyRing,
+  WrappingKey
 };
 
 /// Thread-safe.
@@ -59,6 +64,9 @@ class Credentials : public SignatureVerifier {
   [[nodiscard]] virtual Result<OneWayKey> encapsulate_key(ByteView certificate, std::uint64_t seed) const = 0;
   /// A packet that the key opens is from the holder of `certificate`. The caller must reject a repeated encapsulation.
   [[nodiscard]] virtual Result<OneWayKey> decapsulate_key(ByteView certificate, ByteView encapsulation) const = 0;
+  [[nodiscard]] virtual const InstallationKey& get_installation_key() const = 0;
+  /// Fills `secret` with new key material. Only simulated credentials use `seed`, which differs for each call.
+  virtual void generate_secret(MutableByteView secret, std::uint64_t seed) const = 0;
   /// Returns at most 72 bytes.
   [[nodiscard]] virtual Bytes sign(SignaturePurpose purpose, ByteView message) const = 0;
 };

@@ -10,9 +10,8 @@ namespace {
 
 using namespace std::string_view_literals;
 
-// The prefixes of LabeledExtract and LabeledExpand for KEM 0x0010 and 32 bytes of output.
-constexpr std::string_view kExtractPrefix = "HPKE-v1KEM\000\020eae_prk"sv;
-constexpr std::string_view kExpandPrefix = "\000\040HPKE-v1KEM\000\020shared_secret"sv;
+constexpr std::string_view kP256Suite = "HPKE-v1KEM\000\020"sv;
+constexpr std::string_view kX25519Suite = "HPKE-v1KEM\000\040"sv;
 constexpr std::size_t kCoordinateBytes = 32;
 
 struct KeyPairing {
@@ -37,16 +36,18 @@ Bytes encode_public_key(EVP_PKEY& key) {
   return bytes;
 }
 
-/// `context_keys` are the ephemeral key, the recipient's and the sender's.
-Result<TrafficSecret> derive_secret(const KeyPairing& ephemeral_pairing, const KeyPairing& static_pairing,
+/// ExtractAndExpand for 32 bytes. `context_keys` are the ephemeral key, the recipient's and any sender's.
+Result<TrafficSecret> derive_secret(std::string_view suite, std::initializer_list<KeyPairing> pairings,
                                     std::initializer_list<EVP_PKEY*> context_keys) {
-  std::array<std::uint8_t, kExtractPrefix.size() + 2 * kCoordinateBytes> input{};
-  std::uint8_t* const coordinates = std::ranges::copy(as_byte_view(kExtractPrefix), input.data()).out;
-  if (!compute_diffie_hellman(ephemeral_pairing, coordinates) ||
-      !compute_diffie_hellman(static_pairing, coordinates + kCoordinateBytes)) {
-    return make_error(ErrorCode::Unauthenticated, "the key agreement failed: {}", take_openssl_error());
+  Bytes input = to_bytes(as_byte_view(std::string(suite) + "eae_prk"));
+  std::size_t offset = input.size();
+  input.resize(offset + pairings.size() * kCoordinateBytes);
+  for (const KeyPairing& pairing : pairings) {
+    if (!compute_diffie_hellman(pairing, &input[offset]))
+      return make_error(ErrorCode::Unauthenticated, "the key agreement failed: {}", take_openssl_error());
+    offset += kCoordinateBytes;
   }
-  std::string info(kExpandPrefix);
+  std::string info = std::string("\000\040"sv).append(suite).append("shared_secret");
   for (EVP_PKEY* key : context_keys) info += as_string_view(encode_public_key(*key));
 
   TrafficSecret secret;
@@ -67,7 +68,7 @@ Result<TrafficSecret> encapsulate_secret(EVP_PKEY& recipient_public_key, EVP_PKE
                                          Bytes& encapsulation) {
   const auto ephemeral_key = own_object(EVP_PKEY_Q_keygen(nullptr, nullptr, "EC", "P-256"));
   encapsulation = encode_public_key(*ephemeral_key);
-  return derive_secret({*ephemeral_key, recipient_public_key}, {sender_private_key, recipient_public_key},
+  return derive_secret(kP256Suite, {{*ephemeral_key, recipient_public_key}, {sender_private_key, recipient_public_key}},
                        {ephemeral_key.get(), &recipient_public_key, &sender_private_key});
 }
 
@@ -78,8 +79,16 @@ Result<TrafficSecret> decapsulate_secret(ByteView encapsulation, EVP_PKEY& recip
       EVP_PKEY_set1_encoded_public_key(ephemeral_key.get(), encapsulation.data(), encapsulation.size()) != 1) {
     return make_error(ErrorCode::Unauthenticated, "the ephemeral key is invalid: {}", take_openssl_error());
   }
-  return derive_secret({recipient_private_key, *ephemeral_key}, {recipient_private_key, sender_public_key},
+  return derive_secret(kP256Suite,
+                       {{recipient_private_key, *ephemeral_key}, {recipient_private_key, sender_public_key}},
                        {ephemeral_key.get(), &recipient_private_key, &sender_public_key});
+}
+
+Result<TrafficSecret> derive_anonymous_secret(EVP_PKEY& ephemeral_key, EVP_PKEY& recipient_key, bool is_recipient) {
+  return derive_secret(
+      kX25519Suite,
+      {is_recipient ? KeyPairing{recipient_key, ephemeral_key} : KeyPairing{ephemeral_key, recipient_key}},
+      {&ephemeral_key, &recipient_key});
 }
 
 }  // namespace crossflow

@@ -1,4 +1,4 @@
-// Authenticated key agreement in one message: AuthEncap and AuthDecap of DHKEM(P-256, HKDF-SHA256), RFC 9180.
+// Key agreement in one message, by RFC 9180. The first two functions are AuthEncap and AuthDecap on P-256.
 // Internal to this module.
 #pragma once
 
@@ -14,5 +14,8 @@ Result<TrafficSecret> encapsulate_secret(EVP_PKEY& recipient_public_key, EVP_PKE
 /// Only the holder of the sender's or the recipient's private key can know the result.
 Result<TrafficSecret> decapsulate_secret(ByteView encapsulation, EVP_PKEY& recipient_private_key,
                                          EVP_PKEY& sender_public_key);
+
+/// The shared secret of DHKEM(X25519, HKDF-SHA256) without a sender's key. One of the two keys must be private.
+Result<TrafficSecret> derive_anonymous_secret(EVP_PKEY& ephemeral_key, EVP_PKEY& recipient_key, bool is_recipient);
 
 }  // namespace crossflow

@@ -11,9 +11,7 @@
 #include "base/core/error.hpp"
 
 namespace crossflow {
-namespace {
 
-/// HKDF-Expand-Label of TLS 1.3 (RFC 8446, section 7.1) with SHA-256 and an empty context.
 void expand_label(TrafficSecret secret, std::string label, MutableByteView output) {
   static EVP_KDF* const algorithm = EVP_KDF_fetch(nullptr, OSSL_KDF_NAME_TLS1_3_KDF, nullptr);
   const std::unique_ptr<EVP_KDF_CTX, void (*)(EVP_KDF_CTX*)> context(EVP_KDF_CTX_new(algorithm), EVP_KDF_CTX_free);
@@ -30,6 +28,8 @@ void expand_label(TrafficSecret secret, std::string label, MutableByteView outpu
   CROSSFLOW_CHECK(context && EVP_KDF_derive(context.get(), output.data(), output.size(), parameters) == 1);
   OPENSSL_cleanse(secret.data(), secret.size());
 }
+
+namespace {
 
 class UpdatingCipher final : public PacketCipher {
  public:

@@ -1,11 +1,16 @@
 // Replaces the key of a session's direction at fixed packet numbers, with the key schedule of QUIC (RFC 9001).
 #pragma once
 
+#include <string>
+
 #include "base/crypto/packet_cipher.hpp"
 
 namespace crossflow {
 
 using TrafficSecret = std::array<std::uint8_t, 32>;
+
+/// HKDF-Expand-Label of TLS 1.3 (RFC 8446, section 7.1) with SHA-256 and an empty context.
+void expand_label(TrafficSecret secret, std::string label, MutableByteView output);
 
 /// A key protects 2^25 packets. RFC 9001, appendix B.1, allows 2^28 packets of 2 KiB, and ours can have 9,000 bytes.
 inline constexpr unsigned kPacketsPerKeyLog2 = 25;

@@ -1,9 +1,11 @@
 #include "base/crypto/x509_credentials.hpp"
 
 #include "base/crypto/dtls_key_exchange.hpp"
+#include "base/crypto/installation_key.hpp"
 #include "base/crypto/key_encapsulation.hpp"
 #include "base/crypto/pem_file.hpp"
 #include "base/crypto/revocation_list.hpp"
+#include "base/crypto/secure_random.hpp"
 #include "base/crypto/x509_verifier.hpp"
 
 namespace crossflow {
@@ -34,15 +36,18 @@ class WithX509Verifier : public Interface {
 
 class X509Credentials final : public WithX509Verifier<Credentials> {
  public:
-  X509Credentials(X509& ca_certificate, X509& certificate, OpensslPointer<EVP_PKEY> private_key, NodeIdentity identity)
+  X509Credentials(X509& ca_certificate, X509& certificate, OpensslPointer<EVP_PKEY> private_key, NodeIdentity identity,
+                  InstallationKey installation_key)
       : WithX509Verifier(ca_certificate),
         identity_(std::move(identity)),
+        installation_key_(std::move(installation_key)),
         certificate_(encode_certificate(certificate)),
         private_key_(std::move(private_key)),
         dtls_context_(make_dtls_context(certificate, *private_key_)) {}
 
   const NodeIdentity& get_identity() const override { return identity_; }
   ByteView get_certificate() const override { return certificate_; }
+  const InstallationKey& get_installation_key() const override { return installation_key_; }
 
   std::unique_ptr<Handshake> start_handshake(bool is_initiator, std::size_t max_datagram_bytes, std::uint64_t,
                                              TimePoint now) const override {
@@ -65,6 +70,8 @@ class X509Credentials final : public WithX509Verifier<Credentials> {
       return decapsulate_secret(encapsulation, *private_key_, peer_key);
     });
   }
+
+  void generate_secret(MutableByteView secret, std::uint64_t) const override { fill_secure_random(secret); }
 
   Bytes sign(SignaturePurpose purpose, ByteView message) const override {
     const Digest digest = compute_signed_digest(purpose, message);
@@ -89,6 +96,7 @@ class X509Credentials final : public WithX509Verifier<Credentials> {
   }
 
   NodeIdentity identity_;
+  InstallationKey installation_key_;
   Bytes certificate_;
   OpensslPointer<EVP_PKEY> private_key_;
   OpensslPointer<SSL_CTX> dtls_context_;
@@ -106,8 +114,15 @@ Result<std::unique_ptr<Credentials>> make_credentials(const PemCredentials& pem)
     return make_error(ErrorCode::InvalidArgument, "the certificate exceeds {} bytes", kMaxCertificateBytes);
   }
   ASSIGN_OR_RETURN(const RevocationTimes revocations, parse_revocations(pem.ca_certificate));
+  ASSIGN_OR_RETURN(InstallationKey installation_key, parse_installation_key(pem.ca_certificate, pem.private_key));
+  if (subject.identity.role == Role::Ground && !subject.is_operator && installation_key.public_key &&
+      !installation_key.private_key) {
+    return make_error(ErrorCode::InvalidArgument,
+                      "the ground node's key lacks the 'Installation-Key:' line that the CA file has; issue the key "
+                      "with this version, and copy the whole file");
+  }
   auto credentials = std::make_unique<X509Credentials>(*ca_certificate, *certificate, std::move(private_key),
-                                                       std::move(subject.identity));
+                                                       std::move(subject.identity), std::move(installation_key));
   for (const auto& [id, time] : revocations) credentials->add_revoked(id);
   return credentials;
 }

@@ -99,8 +99,13 @@ void read_node_settings(ConfigurationTable& root, WallTime time_origin, NodeSett
   settings.coding = root.get_parsed("coding", parse_coding_mode).value_or(settings.coding);
   settings.open_loop_loss = root.get_number("open_loop_loss", 0, 0.25).value_or(settings.open_loop_loss);
   for (const std::string& name : root.get_strings("disabled_features").value_or(std::vector<std::string>())) {
-    if (name != "operations") root.reject_key("disabled_features", R"(the only optional feature is "operations")");
-    settings.disabled_features |= kOperationsFeature;
+    if (name == "operations") {
+      settings.disabled_features |= kOperationsFeature;
+    } else if (name == "encryption") {
+      settings.encrypts_streams = false;
+    } else {
+      root.reject_key("disabled_features", R"(the optional features are "operations" and "encryption")");
+    }
   }
   settings.policy = std::make_shared<const FleetPolicy>(read_tenants(root));
   read_contacts(root, time_origin, settings);

@@ -101,6 +101,7 @@ void ChangeLogger::log_changes(const std::function<NodeStatistics()>& get_statis
   }
   log_increase("scratch_errors", previous_.receiver.scratch_errors, current.receiver.scratch_errors);
   log_increase("corrupt_segments", previous_.receiver.corrupt_segments, current.receiver.corrupt_segments);
+  log_increase("unknown_key_segments", previous_.receiver.unknown_key_segments, current.receiver.unknown_key_segments);
   log_increase("deferred_segments", previous_.receiver.deferred_segments, current.receiver.deferred_segments);
   log_increase("spool_errors", previous_.sender.spool_errors, current.sender.spool_errors);
   log_increase("rejected_replies", previous_.sender.rejected_replies, current.sender.rejected_replies);

@@ -2,6 +2,7 @@
 
 #include "fleet/agent/node_registry.hpp"
 #include "fleet/agent/store_checkpoint_replica.hpp"
+#include "fleet/agent/stream_key_replica.hpp"
 #include "fleet/channel/fleet_messages.hpp"
 #include "fleet/channel/operations_router.hpp"
 #include "fleet/documents/plan_exchange.hpp"
@@ -28,6 +29,9 @@ struct FleetAgent::State {
   std::optional<PlanExchange> plan_exchange;  // Constructed after the revocations are loaded.
   StoreCheckpointReplica store_checkpoint_replica{
       credentials.get_identity().role, settings.directory, file_system, executor, transport, errors};
+  StreamKeyReplica stream_key_replica{
+      settings.stream_key_directory, credentials, file_system, executor, transport, errors,
+      derive_seed(settings.seed, 2)};
   OperationsRouter operations_router{credentials.get_identity(), transport, derive_seed(settings.seed, 1)};
   NodeRegistry registry{credentials.get_identity(), settings.port_count, settings.domain, operations_router};
   std::set<PortIndex> session_ports;
@@ -74,6 +78,7 @@ void FleetAgent::add_port() {
 void FleetAgent::handle_session_change(PortIndex port, std::optional<Role> peer_role) {
   const bool is_up = peer_role.has_value();
   state_->store_checkpoint_replica.handle_session_change(port, peer_role);
+  state_->stream_key_replica.handle_session_change(port, is_up);
   state_->registry.handle_session_change(peer_role);
   state_->operations_router.handle_session_change(port, peer_role);
   state_->session_ports.erase(port);
@@ -103,6 +108,8 @@ void FleetAgent::handle_message(PortIndex port, ByteView message) {
       return state.plan_exchange->handle_chunk(as_byte_view(decoded->plan_chunk()));
     case fleet::Message::kKnownStores:
       return state.errors.record_failure(state.store_checkpoint_replica.handle_message(port, decoded->known_stores()));
+    case fleet::Message::kStreamKeyUpdate:
+      return state.errors.record_failure(state.stream_key_replica.handle_update(port, decoded->stream_key_update()));
     case fleet::Message::kNodeAnnouncement:
       return state.errors.record_failure(state.registry.handle_announcement(port, decoded->node_announcement()));
     case fleet::Message::kOperationsEnvelope:
@@ -179,6 +186,7 @@ FleetChanges FleetAgent::poll(TimePoint now) {
   State& state = *state_;
   if (!state.is_storing && state.store_time && now >= *state.store_time) store_policy();
   state.store_checkpoint_replica.poll(now);
+  state.stream_key_replica.poll(now);
   state.registry.poll(now);
   state.operations_router.poll(now);
   state.policy_exchange.send_messages(now);
@@ -189,13 +197,16 @@ FleetChanges FleetAgent::poll(TimePoint now) {
 OptionalTime FleetAgent::get_wake_time() const {
   return get_earliest(
       get_earliest(state_->is_storing ? std::nullopt : state_->store_time, state_->operations_router.get_wake_time()),
-      get_earliest(state_->plan_exchange->get_wake_time(),
-                   get_earliest(state_->store_checkpoint_replica.get_wake_time(), state_->registry.get_wake_time())));
+      get_earliest(
+          state_->plan_exchange->get_wake_time(),
+          get_earliest(state_->store_checkpoint_replica.get_wake_time(),
+                       get_earliest(state_->registry.get_wake_time(), state_->stream_key_replica.get_wake_time()))));
 }
 
 const FleetPolicy& FleetAgent::get_effective_policy() const { return *state_->effective_policy; }
 const PolicyReplica& FleetAgent::get_policy_replica() const { return state_->replica; }
 StoreCheckpointReplica& FleetAgent::get_store_checkpoint_replica() { return state_->store_checkpoint_replica; }
+StreamKeyReplica& FleetAgent::get_stream_key_replica() { return state_->stream_key_replica; }
 NodeRegistry& FleetAgent::get_registry() const { return state_->registry; }
 OperationsRouter& FleetAgent::get_operations_router() { return state_->operations_router; }
 
@@ -220,7 +231,8 @@ FleetStatus FleetAgent::get_status() const {
           .plan_version = plan.active_plan.version,
           .plan = plan,
           .error_count = state_->errors.count,
-          .last_error = state_->errors.last_message};
+          .last_error = state_->errors.last_message,
+          .stream_key = state_->stream_key_replica.is_valid() ? StreamKeyKind::Daily : StreamKeyKind::None};
 }
 
 }  // namespace crossflow

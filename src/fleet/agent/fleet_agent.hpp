@@ -18,6 +18,7 @@ class NodeRegistry;
 class OperationsRouter;
 class PolicyReplica;
 class StoreCheckpointReplica;
+class StreamKeyReplica;
 
 struct FleetAgentSettings {
   std::string directory;  ///< Created when the first document arrives.
@@ -26,6 +27,7 @@ struct FleetAgentSettings {
   std::uint64_t seed = 0;  ///< Must differ at each start.
   std::size_t port_count = 0;
   std::string domain;
+  std::string stream_key_directory = directory + "/stream-keys";
 };
 
 /// What the node must apply.
@@ -67,6 +69,7 @@ class FleetAgent {
   [[nodiscard]] const PolicyReplica& get_policy_replica() const;
   [[nodiscard]] FleetStatus get_status() const;
   [[nodiscard]] StoreCheckpointReplica& get_store_checkpoint_replica();
+  [[nodiscard]] StreamKeyReplica& get_stream_key_replica();
   [[nodiscard]] NodeRegistry& get_registry() const;
   [[nodiscard]] OperationsRouter& get_operations_router();
   void add_faults(std::vector<ComponentFault>& faults) const;

@@ -2,6 +2,7 @@
 
 #include <openssl/x509v3.h>
 
+#include "base/crypto/installation_key.hpp"
 #include "base/crypto/key_generation.hpp"
 #include "base/crypto/openssl_objects.hpp"
 #include "base/crypto/secure_random.hpp"
@@ -43,6 +44,7 @@ void sign_certificate(X509& certificate, const X509& issuer, EVP_PKEY& issuer_ke
 struct CertificateAuthority::State {
   OpensslPointer<X509> certificate;
   OpensslPointer<EVP_PKEY> private_key;
+  std::optional<StreamPrivateKey> installation_key;
 };
 
 CertificateAuthority CertificateAuthority::create() {
@@ -53,7 +55,9 @@ CertificateAuthority CertificateAuthority::create() {
   add_extension(*certificate, NID_basic_constraints, "critical,CA:TRUE,pathlen:0");
   add_extension(*certificate, NID_key_usage, "critical,keyCertSign");
   sign_certificate(*certificate, *certificate, *key);
-  return CertificateAuthority(std::make_shared<State>(State{std::move(certificate), std::move(key)}));
+  StreamPrivateKey installation_key{};
+  fill_secure_random(installation_key);
+  return CertificateAuthority(std::make_shared<State>(State{std::move(certificate), std::move(key), installation_key}));
 }
 
 Result<CertificateAuthority> CertificateAuthority::parse(std::string_view certificate_pem,
@@ -64,13 +68,18 @@ Result<CertificateAuthority> CertificateAuthority::parse(std::string_view certif
   if (X509_check_ca(certificate.get()) == 0) {
     return make_error(ErrorCode::InvalidArgument, "the certificate is not a CA certificate");
   }
-  return CertificateAuthority(std::make_shared<State>(State{std::move(certificate), std::move(key)}));
+  ASSIGN_OR_RETURN(const InstallationKey installation_key,
+                   parse_installation_key(std::string(certificate_pem), std::string(private_key_pem)));
+  if (installation_key.public_key.has_value() != installation_key.private_key.has_value())
+    return make_error(ErrorCode::InvalidArgument, "only one of the CA's two files has an 'Installation-Key:' line");
+  return CertificateAuthority(
+      std::make_shared<State>(State{std::move(certificate), std::move(key), installation_key.private_key}));
 }
 
 Result<PemCredentials> CertificateAuthority::issue_credentials(const CertificateSubject& subject) const {
   PemKeyPair key = generate_key_pair();
   ASSIGN_OR_RETURN(std::string certificate, issue_certificate(subject, key.public_key));
-  return PemCredentials{get_certificate_pem(), std::move(certificate), std::move(key.private_key)};
+  return PemCredentials{get_certificate_pem(), std::move(certificate), key.private_key + get_key_suffix(subject)};
 }
 
 Result<std::string> CertificateAuthority::issue_certificate(const CertificateSubject& subject,
@@ -84,7 +93,19 @@ Result<std::string> CertificateAuthority::issue_certificate(const CertificateSub
   return format_certificate_pem(*certificate);
 }
 
-std::string CertificateAuthority::get_certificate_pem() const { return format_certificate_pem(*state_->certificate); }
-std::string CertificateAuthority::get_private_key_pem() const { return format_private_key_pem(*state_->private_key); }
+std::string CertificateAuthority::get_key_suffix(const CertificateSubject& subject) const {
+  const bool is_ground_node = subject.identity.role == Role::Ground && !subject.is_operator;
+  return is_ground_node && state_->installation_key ? format_installation_key(*state_->installation_key) : "";
+}
+
+std::string CertificateAuthority::get_certificate_pem() const {
+  const std::optional<StreamPrivateKey>& key = state_->installation_key;
+  return format_certificate_pem(*state_->certificate) + (key ? format_installation_key(derive_public_key(*key)) : "");
+}
+
+std::string CertificateAuthority::get_private_key_pem() const {
+  const std::optional<StreamPrivateKey>& key = state_->installation_key;
+  return format_private_key_pem(*state_->private_key) + (key ? format_installation_key(*key) : "");
+}
 
 }  // namespace crossflow

@@ -21,6 +21,8 @@ class CertificateAuthority {
   [[nodiscard]] Result<std::string> issue_certificate(const CertificateSubject& subject,
                                                       std::string_view public_key_pem) const;
 
+  /// Returns the line that follows the private key of `subject` in its file, if any (installation_key.hpp).
+  [[nodiscard]] std::string get_key_suffix(const CertificateSubject& subject) const;
   [[nodiscard]] std::string get_certificate_pem() const;
   [[nodiscard]] std::string get_private_key_pem() const;
 

@@ -161,8 +161,8 @@ Result<NodeIdentity> KeyDirectory::issue_credentials(CertificateSubject subject)
   RETURN_IF_ERROR(check_new_name(subject.identity.name));
   const PemKeyPair key = generate_key_pair();
   ASSIGN_OR_RETURN(const std::string certificate, issue_certificate(subject, key.public_key));
-  RETURN_IF_ERROR(write_key_pair(get_credential_files(directory_, subject.identity.name), certificate, key.private_key,
-                                 durability_));
+  RETURN_IF_ERROR(write_key_pair(get_credential_files(directory_, subject.identity.name), certificate,
+                                 key.private_key + authority_.get_key_suffix(subject), durability_));
   return subject.identity;
 }
 

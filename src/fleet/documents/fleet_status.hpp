@@ -31,6 +31,10 @@ struct PlanStatus {
   std::size_t stored_chunk_count = 0;  ///< Of `newest_plan`.
 };
 
+/// The key for which a satellite encrypts its streams. Any other node is Daily once it can pass the ground's keys on.
+/// Telemetry carries the numbers, and version 0.3.0 omits them.
+enum class StreamKeyKind : std::uint8_t { Unsupported, None, Installation, Daily, Reserve };
+
 struct FleetStatus {
   std::size_t neighbor_count = 0;
   std::uint64_t policy_hash = 0;     ///< Equal on nodes that have the same settings and revocations.
@@ -40,6 +44,7 @@ struct FleetStatus {
   PlanStatus plan;
   std::uint64_t error_count = 0;
   std::string last_error;
+  StreamKeyKind stream_key = StreamKeyKind::None;
 };
 
 }  // namespace crossflow

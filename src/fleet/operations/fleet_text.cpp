@@ -47,6 +47,21 @@ std::string format_faults(const Json& node) {
   return text;
 }
 
+/// A ground node of an earlier version omits the field.
+std::string format_encryption(const Json& nodes) {
+  std::string text;
+  for (const auto& [state, label] : {std::pair("unsupported", "Upgrade these nodes for end-to-end encryption"),
+                                     std::pair("off", "End-to-end encryption is off on"),
+                                     std::pair("installation", "Without the ground's rotating keys")}) {
+    std::string names;
+    for (const Json& node : nodes) {
+      if (node.value("encryption", "") == state) names += ' ' + get_cell(node, "name");
+    }
+    if (!names.empty()) text += mask_control_characters(fmt::format("{}:{}", label, names)) + '\n';
+  }
+  return text;
+}
+
 std::string format_node_table(const Json& nodes) {
   TextRows rows{{"NODE", "ROLE", "AGE", "HOPS", "LINKS", "SPOOL", "USED", "FULL_IN", "OPEN", "VERSION"}};
   std::string faults;
@@ -62,7 +77,7 @@ std::string format_node_table(const Json& nodes) {
                     is_satellite ? get_cell(node, "open_transfers") : "-", get_cell(node, "version")});
     faults += format_faults(node);
   }
-  return format_text_table(rows) + faults;
+  return format_text_table(rows) + format_encryption(nodes) + faults;
 }
 
 std::string format_links(const Json& links) {

@@ -80,6 +80,9 @@ NodeNames get_node_names(const FleetSnapshot& snapshot) {
   return names;
 }
 
+/// Indexed by StreamKeyKind.
+constexpr const char* kStreamKeyNames[] = {"unsupported", "off", "installation", "daily", "reserve", "unknown"};
+
 void add_node_summary(JsonWriter& json, const NodeTelemetry& node, TimePoint now) {
   const telemetry::Summary& summary = *node.summary;
   json.add_text("name", node.name);
@@ -114,6 +117,8 @@ void add_node_summary(JsonWriter& json, const NodeTelemetry& node, TimePoint now
   json.add_number("policy_version", summary.policy_version());
   json.add_number("plan_version", summary.plan_version());
   json.add_number("revocation_count", summary.revocations());
+  json.add_text("encryption",
+                kStreamKeyNames[std::min<std::size_t>(summary.stream_key(), std::size(kStreamKeyNames) - 1)]);
   json.add_text_or_null("journal_id", summary.journal_id() == 0 ? "" : format_short_hash(summary.journal_id()));
   json.add_objects("faults", summary.faults(), [&](const telemetry::Summary::Fault& fault) {
     json.add_text("component", fault.component());

@@ -93,6 +93,7 @@ telemetry::Summary make_summary(const NodeReport& report, const TelemetryInput& 
   summary.set_policy_version(node.fleet.policy_version);
   summary.set_plan_version(node.fleet.plan_version);
   summary.set_revocations(node.fleet.revocation_count);
+  summary.set_stream_key(static_cast<std::uint32_t>(node.fleet.stream_key));
   summary.set_failed_files(node.sender.failed_files);
   summary.set_conflicting_files(node.sender.conflicting_files);
   summary.set_refused_files(report.intake.refused_files);

@@ -14,7 +14,8 @@ Node::Node(const NodeSettings& settings, const NodeEnvironment& environment, Tim
                                        environment.baselines, derive_seed(environment, SeedLabel::Ports), now)),
       fleet_agent_(std::make_unique<FleetAgent>(
           FleetAgentSettings{environment.state_directory + "/fleet", settings.policy,
-                             derive_seed(environment, SeedLabel::Fleet), settings.ports.size(), settings.domain},
+                             derive_seed(environment, SeedLabel::Fleet), settings.ports.size(), settings.domain,
+                             get_stream_key_directory(environment)},
           environment.credentials, environment.file_system, environment.executor, *ports_)) {
   ports_->set_wall_clock(environment.wall_clock, now);
 }

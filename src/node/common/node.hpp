@@ -27,7 +27,7 @@ struct NodeEnvironment {
   Credentials& credentials;
   Executor& executor;
   FileSystem& file_system;
-  std::string state_directory;  ///< Holds fleet/, a satellite's spool/ and a ground node's scratch/.
+  std::string state_directory;  ///< Holds fleet/, stream-keys/, a satellite's spool/ and a ground node's scratch/.
   std::uint64_t seed = 0;       ///< Must differ at each start.
   WallClock wall_clock;
   ControlTimer* control_timer = nullptr;    ///< Optional.
@@ -35,6 +35,10 @@ struct NodeEnvironment {
   std::uint64_t memory_limit_bytes = UINT64_MAX;
   const Baselines* baselines = nullptr;  ///< Required if the settings select a baseline.
 };
+
+inline std::string get_stream_key_directory(const NodeEnvironment& environment) {
+  return environment.state_directory + "/stream-keys";
+}
 
 /// Performs no I/O, and runs on one thread; `now` must not decrease. A driver delivers all pending datagrams, job
 /// completions and client calls, calls poll() once, and sleeps until get_wake_time() or the next input.

@@ -56,6 +56,7 @@ struct NodeSettings {
   CodingMode coding = CodingMode::Recode;
   Duration round_period = 200ms;
   std::uint64_t disabled_features = 0;  ///< A FeatureSet that the node does not offer to its peers.
+  bool encrypts_streams = true;  ///< Satellites only. False suits ground nodes that have returned to version 0.3.0.
 
   /// The driver may delay any wake time or received datagram until the next multiple of this interval.
   Duration poll_interval = 1ms;
@@ -71,6 +72,8 @@ struct NodeSettings {
   /// See ReceiverSettings for these two. Only tests change the first.
   ByteCount max_store_backlog_bytes = 256 << 20;
   std::optional<ByteCount> max_store_queue_bytes;
+  /// Of the ground's daily stream key. Only tests change it.
+  Duration stream_key_period = 24h;
   /// A satellite accepts files and relays before this time, but sends none of its own data.
   std::optional<WallTime> transmit_start;
 };

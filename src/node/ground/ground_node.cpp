@@ -52,6 +52,7 @@ GroundNode::GroundNode(const NodeSettings& settings, const NodeEnvironment& envi
                  .content_handler = stores.settings.content_handler},
                 supervisor_.get_store(), environment.file_system, environment.credentials, environment.executor,
                 observer, derive_seed(environment, SeedLabel::Receiver), now),
+      key_agent_(settings, environment, supervisor_, get_fleet_agent().get_stream_key_replica(), receiver_, now),
       announced_states_(settings.ports.size(), StoreState::Working),
       wall_clock_(environment.wall_clock),
       peers_(settings.backhaul, get_ports()),
@@ -64,7 +65,7 @@ OptionalTime GroundNode::get_wake_time() const {
   const bool is_changing = !membership_.owns_addresses() || membership_.is_leaving();
   OptionalTime wake_time = is_changing ? next_report_time_ : OptionalTime();
   for (const OptionalTime time : {Node::get_wake_time(), supervisor_.get_wake_time(), relay_.get_wake_time(),
-                                  receiver_.get_wake_time(), peers_.get_wake_time()})
+                                  receiver_.get_wake_time(), peers_.get_wake_time(), key_agent_.get_wake_time()})
     wake_time = get_earliest(wake_time, time);
   return wake_time;
 }
@@ -91,6 +92,7 @@ NodeStatistics GroundNode::get_statistics() const {
   statistics.receiver = receiver_.get_counters();
   supervisor_.add_faults(statistics.faults);
   receiver_.add_faults(statistics.faults);
+  key_agent_.add_faults(statistics.faults);
   statistics.received_symbol_hops = received_symbol_hops_;
   statistics.redirected_symbols = relay_.get_relayed_symbols() + peers_.get_forwarded_symbols();
   return statistics;
@@ -103,6 +105,7 @@ void GroundNode::poll_role(TimePoint now) {
   for (RelayedBatch& entry : peers_.poll(now)) on_batch(std::move(entry), now);
   receiver_.set_isolated(is_isolated(get_ports()));
   receiver_.poll(now);
+  key_agent_.poll(now, wall_clock_.to_wall_time(now));
   while (std::optional<GroundReply> reply = receiver_.poll_reply()) {
     // The station that carries a receipt learns of the history entry behind it.
     if (!reply->route.arrival_ports.empty())
@@ -129,7 +132,7 @@ void GroundNode::admit_early_inputs(TimePoint now) {
 }
 
 void GroundNode::announce_store_state(TimePoint now) {
-  const StoreState store_state = receiver_.get_store_monitor().get_node_state(now);
+  const StoreState store_state = key_agent_.lacks_keys() ? StoreState::Closed : receiver_.get_store_monitor().get_node_state(now);
   // A node that owns no address ranks like one without a store.
   const StoreState state = membership_.owns_addresses() ? store_state : StoreState::Closed;
   for (PortIndex port = 0; port < announced_states_.size(); ++port) {

@@ -9,6 +9,7 @@
 #include "node/ground/ground_relay.hpp"
 #include "node/ground/membership.hpp"
 #include "node/ground/store_supervisor.hpp"
+#include "node/ground/stream_key_agent.hpp"
 #include "transfer/ground/receiver.hpp"
 
 namespace crossflow {
@@ -65,6 +66,7 @@ class GroundNode final : public Node {
   StoreSupervisor supervisor_;
   std::map<PortIndex, EarlyInput> early_inputs_;
   Receiver receiver_;
+  StreamKeyAgent key_agent_;
   std::vector<StoreState> announced_states_;  ///< By port.
   std::vector<WithheldCredit> withheld_credits_;
   UsageAggregator usage_aggregator_;

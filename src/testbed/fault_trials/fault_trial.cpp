@@ -49,6 +49,7 @@ void count_recovery_paths(const RunRecord& record, FaultCounts& counts) {
     counts["files_cancelled"] += report.node.sender.cancelled_files;
     counts["files_failed"] += report.node.sender.failed_files;
     counts["segments_corrupt"] += report.node.receiver.corrupt_segments;
+    counts["segments_with_unknown_key"] += report.node.receiver.unknown_key_segments;
     counts["segments_restarted"] += report.node.sender.restarted_segments;
     counts["repair_symbols"] += report.node.sender.repair_symbols;
     counts["spilled_bytes"] += report.node.receiver.spilled_bytes;

@@ -41,7 +41,12 @@ class SetupGenerator {
   /// Shrinks the size thresholds, so that small files are segmented, striped and spilled as large ones are.
   void vary_settings(SimulationSetup& setup) {
     const auto segment_bytes = random_.draw_element<std::uint64_t>({16 << 10, 64 << 10, 64 << 10, 8 << 20});
+    RandomChoices key_random(derive_seed(scenario_.seed, 39));
+    const auto key_period = key_random.draw_element<Duration>({2s, 10s, 24h});
+    const bool has_installation_key = key_random.draw_event(0.8);
     for (HostSettings& host : setup.hosts) {
+      host.node.stream_key_period = key_period;
+      host.has_installation_key = has_installation_key;
       host.node.min_segment_bytes = segment_bytes;
       host.node.express_file_bytes = 20'000;
       if (random_.draw_event(0.5)) host.node.striped_file_bytes = 50'000;

@@ -11,6 +11,10 @@ class CredentialsDecorator : public Credentials {
 
   const NodeIdentity& get_identity() const override { return inner_->get_identity(); }
   ByteView get_certificate() const override { return inner_->get_certificate(); }
+  const InstallationKey& get_installation_key() const override { return inner_->get_installation_key(); }
+  void generate_secret(MutableByteView secret, std::uint64_t seed) const override {
+    inner_->generate_secret(secret, seed);
+  }
   Bytes sign(SignaturePurpose purpose, ByteView message) const override { return inner_->sign(purpose, message); }
   Result<NodeIdentity> verify(SignaturePurpose purpose, ByteView message, ByteView signature,
                               ByteView certificate) const override {

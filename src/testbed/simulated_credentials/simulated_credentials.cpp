@@ -7,6 +7,7 @@
 #include "base/core/random.hpp"
 #include "base/crypto/certificate_subject.hpp"
 #include "base/crypto/flight_handshake.hpp"
+#include "base/crypto/installation_key.hpp"
 #include "base/crypto/key_update.hpp"
 
 namespace crossflow {
@@ -167,8 +168,14 @@ class SimulatedCredentials final : public Credentials {
     CROSSFLOW_CHECK(identity_.name.size() <= sizeof record_.name);
     record_.name_length = static_cast<std::uint16_t>(identity_.name.copy(record_.name, sizeof record_.name));
     certificate_ = encode_record(record_, kCertificateBytes);
+    if (!options.has_installation_key) return;
+    static const StreamPrivateKey kPrivateKey{{1, 2, 3}};
+    static const StreamPublicKey kPublicKey = derive_public_key(kPrivateKey);
+    installation_key_.public_key = kPublicKey;
+    if (identity_.role == Role::Ground) installation_key_.private_key = kPrivateKey;
   }
 
+  const InstallationKey& get_installation_key() const override { return installation_key_; }
   const NodeIdentity& get_identity() const override { return identity_; }
   ByteView get_certificate() const override { return certificate_; }
 
@@ -195,6 +202,11 @@ class SimulatedCredentials final : public Credentials {
                      make_cipher(hash_bytes(mix_bits(peer.id) ^ mix_bits(identity_.id), encapsulation), has_payload_)};
   }
 
+  void generate_secret(MutableByteView secret, std::uint64_t seed) const override {
+    Random random(seed);
+    fill_bytes(random, secret);
+  }
+
   Bytes sign(SignaturePurpose purpose, ByteView message) const override {
     return compute_signature(purpose, message, certificate_);
   }
@@ -214,6 +226,7 @@ class SimulatedCredentials final : public Credentials {
   bool has_payload_;
   CertificateRecord record_;
   Bytes certificate_;
+  InstallationKey installation_key_;
 };
 
 }  // namespace

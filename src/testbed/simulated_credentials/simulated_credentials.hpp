@@ -15,6 +15,8 @@ struct SimulatedCredentialOptions {
   std::uint64_t authority_id = 0;
   /// The holder signs fleet documents and cannot complete a handshake.
   bool is_operator = false;
+  /// False for a fleet that was upgraded from version 0.3.0.
+  bool has_installation_key = true;
 };
 
 /// The flights, retransmissions, sizes and authorization rules are those of X.509 credentials.

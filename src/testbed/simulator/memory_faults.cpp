@@ -18,10 +18,16 @@ class FlippingCipher final : public PacketCipher {
   bool open(std::uint64_t packet_number, ByteView associated, ByteView sealed, std::uint8_t* output) override {
     if (!inner_->open(packet_number, associated, sealed, output)) return false;
     const std::size_t size = sealed.size() - kPacketTagBytes;
-    if (parse_packet_type(associated) == PacketType::Data && size == kDataHeaderBytes + faults_.symbol_bytes &&
+    // The symbol of a PacketType::CiphertextData is its associated data, which the link keeps in a writable buffer.
+    const bool is_ciphertext = (packet_number & kSecondNonceBit) != 0;
+    const std::size_t data_bytes = size + (is_ciphertext ? associated.size() : 0);
+    if ((is_ciphertext || parse_packet_type(associated) == PacketType::Data) &&
+        data_bytes == kDataHeaderBytes + faults_.symbol_bytes &&
         faults_.random.draw_fraction() < faults_.flip_probability) {
-      const std::size_t index = faults_.random.draw_below(faults_.random.draw_below(2) == 0 ? kDataHeaderBytes : size);
-      output[index] ^= static_cast<std::uint8_t>(1U << faults_.random.draw_below(8));
+      const std::size_t index =
+          faults_.random.draw_below(faults_.random.draw_below(2) == 0 ? kDataHeaderBytes : data_bytes);
+      std::uint8_t& byte = index < size ? output[index] : const_cast<std::uint8_t&>(associated[index - size]);
+      byte ^= static_cast<std::uint8_t>(1U << faults_.random.draw_below(8));
       ++faults_.flip_count;
     }
     return true;

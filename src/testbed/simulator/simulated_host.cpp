@@ -100,7 +100,9 @@ Result<> SimulatedHost::start_process(TimePoint now) {
   process.clock_offset = settings.poll_interval * ((1h + random_.draw_below(1'000'000) * 1s) / settings.poll_interval);
   const TimePoint process_time = now + process.clock_offset;
   process.credentials =
-      make_simulated_credentials(settings_.identity, {settings.symbol_format.has_payload, settings_.authority_id});
+      make_simulated_credentials(settings_.identity, {.has_payload = settings.symbol_format.has_payload,
+                                                      .authority_id = settings_.authority_id,
+                                                      .has_installation_key = settings_.has_installation_key});
   if (settings.symbol_format.has_payload)
     process.credentials = add_memory_faults(std::move(process.credentials), memory_faults_);
   process.file_system = mount_disk(disk_);

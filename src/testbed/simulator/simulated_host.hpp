@@ -35,6 +35,7 @@ inline std::string get_simulated_store_directory(std::size_t index) {
 struct HostSettings {
   NodeIdentity identity;
   std::uint64_t authority_id = 0;  ///< The CA that issued the node's certificate.
+  bool has_installation_key = true;
   NodeSettings node;
   std::vector<SimulatedPort> ports;
   std::vector<Submission> submissions;

@@ -12,9 +12,10 @@ struct ReceiverCounters {
   std::uint64_t non_innovative_symbols = 0;  ///< Received symbols that did not raise a rank.
   std::uint64_t stored_segments = 0;
   std::uint64_t stored_bytes = 0;
-  std::uint64_t corrupt_segments = 0;   ///< Failed their hash or format check.
-  std::uint64_t expired_segments = 0;   ///< Abandoned by their source, or dropped because scratch space failed.
-  std::uint64_t deferred_segments = 0;  ///< Dropped because their file cannot be stored while others can.
+  std::uint64_t corrupt_segments = 0;      ///< Failed their hash or format check.
+  std::uint64_t unknown_key_segments = 0;  ///< Encrypted for a key that the ground has erased or lost.
+  std::uint64_t expired_segments = 0;      ///< Abandoned by their source, or dropped because scratch space failed.
+  std::uint64_t deferred_segments = 0;     ///< Dropped because their file cannot be stored while others can.
   std::uint64_t spilled_bytes = 0;
   std::uint64_t released_files = 0;
   std::uint64_t collected_attempts = 0;

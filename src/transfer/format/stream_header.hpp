@@ -1,5 +1,6 @@
 // A stream carries one epoch of one segment: a header, the manifest (in segment 0 only), the segment's bytes, and zeros
 // up to the end of a symbol. The header and the manifest together are the stream's prefix.
+// See stream_envelope.hpp for an encrypted stream.
 #pragma once
 
 #include "base/core/identity.hpp"
@@ -65,14 +66,16 @@ struct StreamLayout {
   std::size_t generation_size = 0;
   ByteRange content;              ///< The segment's bytes in the stream.
   std::uint64_t file_offset = 0;  ///< Of the segment.
+  std::size_t iv_bytes = 0;  ///< At the start of each generation of an encrypted stream. No stream offset counts them.
 
-  [[nodiscard]] std::size_t get_symbol_count() const {
-    return divide_rounding_up(content.offset + content.length, symbol_bytes);
+  /// Includes the IVs, but not the padding.
+  [[nodiscard]] std::uint64_t get_coded_bytes() const {
+    const std::uint64_t stream_bytes = content.offset + content.length;
+    return stream_bytes + divide_rounding_up(stream_bytes, generation_size * symbol_bytes - iv_bytes) * iv_bytes;
   }
+  [[nodiscard]] std::size_t get_symbol_count() const { return divide_rounding_up(get_coded_bytes(), symbol_bytes); }
   /// Returns the zeros that fill the last symbol.
-  [[nodiscard]] std::size_t get_padding_bytes() const {
-    return get_symbol_count() * symbol_bytes - content.offset - content.length;
-  }
+  [[nodiscard]] std::size_t get_padding_bytes() const { return get_symbol_count() * symbol_bytes - get_coded_bytes(); }
   [[nodiscard]] std::size_t get_generation_count() const {
     return divide_rounding_up(get_symbol_count(), generation_size);
   }
@@ -82,7 +85,12 @@ struct StreamLayout {
   /// Returns the stream bytes of `row_count` consecutive original symbols.
   [[nodiscard]] ByteRange get_row_range(std::size_t generation_index, std::size_t first_row,
                                         std::size_t row_count) const {
-    return {(generation_index * generation_size + first_row) * symbol_bytes, row_count * symbol_bytes};
+    const std::size_t first_symbol = generation_index * generation_size + first_row;
+    const std::uint64_t offset = get_symbol_offset(first_symbol);
+    return {offset, get_symbol_offset(first_symbol + row_count) - offset};
+  }
+  [[nodiscard]] std::uint64_t get_symbol_offset(std::size_t symbol_index) const {
+    return symbol_index * symbol_bytes - divide_rounding_up(symbol_index, generation_size) * iv_bytes;
   }
 };
 

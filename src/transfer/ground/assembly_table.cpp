@@ -201,10 +201,10 @@ Result<> AssemblyTable::run_scratch_job(ScratchJob& job) const {
       removal_result = std::move(result);
   }
   // No sync: a restart discards the files, and the hash check covers what is read back.
-  for (const Spill& spill : job.spills) {
+  for (Spill& spill : job.spills) {
     if (spill.is_decoded) spill.assembly->solve_generations();
     ASSIGN_OR_RETURN(const std::unique_ptr<File> file, scratch_.open_file(spill.path, OpenMode::Create));
-    RETURN_IF_ERROR(file->write_vectored(spill.selection.scratch_offset, spill.selection.symbols));
+    RETURN_IF_ERROR(spill.assembly->write_spill(spill.selection, *file));
   }
   ASSIGN_OR_RETURN(job.available_bytes, scratch_.get_available_bytes(settings_.scratch_directory));
   return removal_result;

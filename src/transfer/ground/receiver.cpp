@@ -115,6 +115,7 @@ class Receiver::Implementation final : public StoreListener {
     if (entry == nullptr || entry->assembly->is_decoded()) return;
     if (!change(*entry->assembly)) return reject_stream(stream_id);
     assemblies_.update_entry(*entry);
+    if (entry->assembly->is_awaiting_key()) streams_awaiting_key_.try_emplace(stream_id, false);
     if (!entry->assembly->is_decoded()) return;
     const StreamHeader& header = *entry->assembly->get_header();
     if (aborted_uploads_.contains(header.key)) return finish_stream(stream_id, {});
@@ -272,6 +273,20 @@ class Receiver::Implementation final : public StoreListener {
     if (observer_ != nullptr) observer_->on_released(*progress.released_file, now);
   }
 
+  void set_stream_keys(const StreamPrivateKeys& keys, bool is_complete, TimePoint now) {
+    opener_.set_private_keys(keys);
+    for (const auto& [stream_id, is_overdue] : std::exchange(streams_awaiting_key_, {})) {
+      const AssemblyTable::Entry* entry = assemblies_.find_entry(stream_id);
+      if (entry == nullptr || !entry->assembly->is_awaiting_key()) continue;
+      change_stream(stream_id, now, [&](StreamAssembly& assembly) { return assembly.open_envelope(opener_); });
+      if (!streams_awaiting_key_.contains(stream_id)) continue;
+      streams_awaiting_key_[stream_id] = is_complete;
+      if (!is_complete || !is_overdue) continue;
+      ++counters_.unknown_key_segments;
+      finish_stream(stream_id, {status_format::CORRUPT});
+    }
+  }
+
   void reject_stream(std::uint64_t stream_id) {
     ++counters_.corrupt_segments;
     finish_stream(stream_id, {status_format::CORRUPT});
@@ -287,6 +302,8 @@ class Receiver::Implementation final : public StoreListener {
   ReceiverObserver* observer_;
   std::shared_ptr<const FleetPolicy> policy_ = std::make_shared<FleetPolicy>();
   ReceiverCounters counters_;
+  StreamOpener opener_;
+  std::map<std::uint64_t, bool> streams_awaiting_key_;  ///< True once a complete set of keys has lacked the key.
   AssemblyTable assemblies_;
   FinishedStreams finished_;
   std::set<DeliveryKey> aborted_uploads_;  ///< Their late segments are not stored.
@@ -309,12 +326,16 @@ void Receiver::set_policy(std::shared_ptr<const FleetPolicy> policy) { implement
 
 void Receiver::set_isolated(bool is_isolated) { implementation_->scheduler_.set_isolated(is_isolated); }
 
+void Receiver::set_stream_keys(const StreamPrivateKeys& keys, bool is_complete, TimePoint now) {
+  implementation_->set_stream_keys(keys, is_complete, now);
+}
+
 void Receiver::handle_batch(SymbolBatch batch, TimePoint now) {
   const std::size_t symbol_count = batch.get_symbol_count();
   Result<std::size_t> innovative_count = 0;
   implementation_->change_stream(batch.header.block.stream_id, now, [&](StreamAssembly& assembly) {
     const std::size_t solved_count = assembly.get_solved_symbols();
-    innovative_count = assembly.add_batch(std::move(batch), now);
+    innovative_count = assembly.add_batch(std::move(batch), implementation_->opener_, now);
     implementation_->counters_.solved_symbols += assembly.get_solved_symbols() - solved_count;
     return innovative_count;
   });

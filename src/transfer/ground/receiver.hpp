@@ -9,6 +9,7 @@
 #include "base/core/component_fault.hpp"
 #include "base/core/executor.hpp"
 #include "base/core/policy.hpp"
+#include "base/crypto/stream_keys.hpp"
 #include "base/wire/ground_message.hpp"
 #include "base/wire/symbol_batch.hpp"
 #include "ground/store/content_handler.hpp"
@@ -86,6 +87,9 @@ class Receiver {
   /// A node that hears no neighbor may have been revoked, so it keeps its decoded segments and signs no release.
   void set_isolated(bool is_isolated);
 
+  /// Replaces the keys that decrypt streams. A stream with another key waits. If `is_complete`, no further key is
+  /// expected, and the streams that have waited since the previous such call are rejected.
+  void set_stream_keys(const StreamPrivateKeys& keys, bool is_complete, TimePoint now);
   void handle_batch(SymbolBatch batch, TimePoint now);
   /// `payloads` are those of one GroundRequest that a station has assigned to this node.
   void handle_queries(const ReturnRoute& route, std::vector<Bytes> payloads, TimePoint now);

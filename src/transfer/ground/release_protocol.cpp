@@ -78,6 +78,7 @@ Result<Bytes> read_scratch(FileSystem& scratch, const DecodedStream& stream) {
   if (bytes.empty()) return bytes;
   ASSIGN_OR_RETURN(const std::unique_ptr<File> file, scratch.open_file(stream.scratch_path, OpenMode::Read));
   RETURN_IF_ERROR(file->read_bytes(0, bytes));
+  stream.assembly->decrypt_scratch(bytes);
   return bytes;
 }
 
@@ -161,9 +162,10 @@ auto ReleaseProtocol::verify_segment(const DecodedStream& stream) const
     segment.hash_step = {chaining_value, is_last ? file_hash->finish() : file_hash->get_chaining_value().value()};
   }
   if (header.segment_index == 0) {
-    assembly.solve_pieces({0, content_range.offset}, segment.scratch, [&](ByteView piece) {
-      segment.prefix.insert(segment.prefix.end(), piece.begin(), piece.end());
-    });
+    segment.prefix = to_bytes(assembly.get_encoded_header());
+    assembly.solve_pieces(
+        {content_range.offset - header.manifest_bytes, header.manifest_bytes}, segment.scratch,
+        [&](ByteView piece) { segment.prefix.insert(segment.prefix.end(), piece.begin(), piece.end()); });
     Result<FilePrefix> prefix = parse_file_prefix(segment.prefix, header.get_staging_key());
     if (!prefix) return make_failure(SegmentFailure::Step::Verify, prefix.error());
     segment.manifest = std::move(prefix->manifest);

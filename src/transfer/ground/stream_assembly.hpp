@@ -5,11 +5,13 @@
 #include <map>
 #include <mutex>
 
-#include "transfer/format/stream_header.hpp"
+#include "transfer/format/stream_envelope.hpp"
 #include "transfer/ground/generation_assembly.hpp"
 #include "transfer/ground/receiver.hpp"
 
 namespace crossflow {
+
+class File;
 
 namespace status_format {
 class StreamReport;
@@ -20,6 +22,7 @@ struct SpillSelection {
   std::uint64_t scratch_offset = 0;
   std::vector<std::uint16_t> generation_indexes;
   std::vector<ByteView> symbols;
+  bool is_decrypted = false;  ///< When they were written.
 };
 
 /// Once it is decoded, only finish_spill() changes it, so a worker thread may then call the const functions.
@@ -30,13 +33,19 @@ class StreamAssembly {
 
   /// Returns the number of symbols that raised a rank. Fails if the batch contradicts the stream or has a malformed
   /// header; the stream is then unusable.
-  Result<std::size_t> add_batch(SymbolBatch batch, TimePoint now);
+  Result<std::size_t> add_batch(SymbolBatch batch, StreamOpener& opener, TimePoint now);
+  /// True if the envelope has arrived, but the opener lacked its key.
+  [[nodiscard]] bool is_awaiting_key() const { return !envelope_.empty(); }
+  /// Requires is_awaiting_key(), which stays true if `opener` still lacks the key. Fails as add_batch() does.
+  Result<> open_envelope(StreamOpener& opener);
 
   [[nodiscard]] std::uint64_t get_stream_id() const { return stream_id_; }
   /// Set once the first symbol is known.
   [[nodiscard]] const std::optional<StreamHeader>& get_header() const { return header_; }
   /// Requires the header.
   [[nodiscard]] const StreamLayout& get_layout() const { return layout_; }
+  /// Segment 0 only: returns the header as a stream without encryption would start with it.
+  [[nodiscard]] ByteView get_encoded_header() const { return encoded_header_; }
   [[nodiscard]] bool is_decoded() const {
     return header_ && complete_generation_count_ == layout_.get_generation_count();
   }
@@ -51,9 +60,13 @@ class StreamAssembly {
   [[nodiscard]] SpillSelection select_spill() const;
   /// Requires a decoded stream.
   void solve_generations() const;
+  /// Runs on a worker, beside any call of solve_pieces().
+  Result<> write_spill(SpillSelection& selection, File& file) const;
   /// Frees the symbols of `selection`. No worker may be using the assembly.
   void finish_spill(const SpillSelection& selection);
-  /// Returns the bytes of `range` of a decoded stream. `scratch` holds the first get_spilled_bytes() of its scratch
+  /// Call it once for each copy of the scratch file, before solve_pieces().
+  void decrypt_scratch(MutableByteView scratch) const;
+  /// Returns the plaintext of `range` of a decoded stream. `scratch` holds the first get_spilled_bytes() of its scratch
   /// file. Without payload, only the prefix has bytes. The first call computes the missing originals.
   /// `visit_piece` gets each piece in order, while that is in the cache.
   std::vector<ByteView> solve_pieces(ByteRange range, ByteView scratch,
@@ -63,6 +76,7 @@ class StreamAssembly {
   struct Generation : GenerationAssembly {
     using GenerationAssembly::GenerationAssembly;
     std::optional<std::uint64_t> scratch_offset;
+    bool is_scratch_decrypted = false;
   };
   struct DecodedRows {
     std::uint16_t generation_index = 0;
@@ -71,7 +85,9 @@ class StreamAssembly {
     TimePoint time;
   };
 
-  Result<> read_header(ByteView stream_start);
+  /// Does nothing until the symbols that hold the header are known.
+  Result<> read_header(const Generation& generation, StreamOpener& opener);
+  Result<> set_header(StreamHeader header, ByteView encoded_header, std::uint64_t stream_id);
   [[nodiscard]] Result<> check_generation(std::size_t index, std::size_t size) const;
   void report_decoded_rows();
 
@@ -79,9 +95,13 @@ class StreamAssembly {
   SymbolFormat format_;
   ReceiverObserver* observer_;
   std::optional<StreamHeader> header_;
+  Bytes envelope_;  // Only while its key is unknown.
+  Bytes encoded_header_;
+  std::optional<StreamCipher> cipher_;
   StreamLayout layout_;
   ByteView omitted_prefix_;
   std::map<std::uint16_t, Generation> generations_;
+  mutable bool is_decrypted_ = false;  // Applies to the symbols in memory. solve_mutex_ guards it.
   mutable std::mutex solve_mutex_;
   std::size_t complete_generation_count_ = 0;
   std::size_t solved_symbols_ = 0;

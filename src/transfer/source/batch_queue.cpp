@@ -42,8 +42,11 @@ void BatchQueue::finish_read(SpoolRead spool_read) {
   if (spool_read.buffer_version != buffer_version_) return;
   std::uint64_t number = spool_read.first_batch_number;
   for (QueuedBatch& read : spool_read.batches) {
-    if (number >= first_batch_number_)
-      batches_[number - first_batch_number_].batch.symbols = std::move(read.batch.symbols);
+    if (number >= first_batch_number_) {
+      SymbolBatch& batch = batches_[number - first_batch_number_].batch;
+      batch.symbols = std::move(read.batch.symbols);
+      batch.header.is_ciphertext = read.batch.header.is_ciphertext;
+    }
     ++number;
   }
 }

@@ -9,12 +9,15 @@
 
 namespace crossflow {
 
+class StreamCipher;
+
 /// What a worker thread needs, besides the spool, to produce a stream's symbols.
 struct StreamSource {
   std::uint64_t stream_id = 0;
   std::uint32_t segment_index = 0;
   StreamLayout layout;
   Bytes prefix;
+  std::shared_ptr<const StreamCipher> cipher;  ///< Null if only the links encrypt the stream.
 };
 
 enum class BatchKind : std::uint8_t { Original, Redundancy, Repair };

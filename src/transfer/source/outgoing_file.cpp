@@ -273,6 +273,16 @@ void OutgoingFile::restart_segment(std::uint32_t segment_index, TimePoint now) {
   advance_queue(now);
 }
 
+bool OutgoingFile::reopen_unsent_streams(TimePoint now) {
+  std::vector<std::uint32_t> indices;
+  for (const auto& [index, stream] : streams_) {
+    if (stream.is_unsent()) indices.push_back(index);
+  }
+  for (const std::uint32_t index : indices) set_segment_state(index, SegmentState::Unsent);
+  if (!indices.empty()) advance_queue(now);
+  return !indices.empty();
+}
+
 void OutgoingFile::record_release(NodeId ground_node, TimePoint now) {
   // The answer to a file query does not show when the data arrived.
   if (has_sent_file_query_) return;
@@ -374,6 +384,7 @@ void OutgoingFile::advance_queue(TimePoint now) {
   while (!queue_.empty()) {
     const QueuedBatch& first = queue_.front();
     OutgoingStream* stream = find_stream({first.source->segment_index, first.source->stream_id});
+    if (stream != nullptr && &stream->get_source() != first.source.get()) stream = nullptr;  // It has been reopened.
     if (stream != nullptr && !stream->is_generation_complete(first.batch.header.block.generation_index)) return;
     const QueuedBatch dropped = queue_.pop_rows();
     if (stream != nullptr) stream->record_dropped(dropped, now);

@@ -90,6 +90,8 @@ class OutgoingFile {
                                           NodeId ground_node, TimePoint query_time, TimePoint now);
   void handle_file_report(const status_format::FileReport& report, TimePoint query_time, TimePoint now);
   void restart_segment(std::uint32_t segment_index, TimePoint now);
+  /// Lets the streams of which nothing has left use the current sealer. Returns false if there is none.
+  bool reopen_unsent_streams(TimePoint now);
   /// Updates the sender's estimates with the fact that every stream has arrived.
   void record_release(NodeId ground_node, TimePoint now);
 

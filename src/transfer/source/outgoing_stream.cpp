@@ -4,6 +4,7 @@
 
 #include "base/wire/protobuf_bytes.hpp"
 #include "transfer/format/status_format.pb.h"
+#include "transfer/format/stream_envelope.hpp"
 
 namespace crossflow {
 namespace {
@@ -34,18 +35,30 @@ OutgoingStream::OutgoingStream(SendContext& context, BatchQueue& queue, StreamHe
       is_express_(header.segmentation.file_size <= context.settings.express_file_bytes),
       destination_(destination) {
   const std::size_t symbol_bytes = context.get_symbol_bytes();
+  const std::size_t max_header_symbols = context.sealer ? kMaxEnvelopeSymbols : 1;
   const std::uint64_t max_symbol_count =
-      1 +
-      divide_rounding_up(manifest.size() + header.segmentation.get_segment_size(header.segment_index), symbol_bytes);
+      max_header_symbols +
+      divide_rounding_up(manifest.size() + header.segmentation.get_segment_size(header.segment_index),
+                         symbol_bytes - (context.sealer ? kSyntheticIvBytes : 0));
   header.generation_size = static_cast<std::uint32_t>(
-      std::clamp<std::uint64_t>(context.settings.generation_size,
-                                divide_rounding_up(max_symbol_count, kMaxStreamGenerations), kMaxGenerationSymbols));
+      std::min<std::uint64_t>(std::max<std::uint64_t>(context.settings.generation_size,
+                                                      divide_rounding_up(max_symbol_count, kMaxStreamGenerations)),
+                              kMaxGenerationSymbols));
   header.manifest_bytes = static_cast<std::uint32_t>(manifest.size());
   // The longest names leave no room for the hint at the smallest MTU.
   if (header.chaining_value && encode_stream_header(header).size() > symbol_bytes) header.chaining_value.reset();
   StreamSource source{.segment_index = header.segment_index, .prefix = encode_stream_header(header)};
+  if (context.sealer) {
+    if (kSyntheticIvBytes + kEnvelopeBytes + source.prefix.size() > header.generation_size * symbol_bytes) {
+      header.generation_size = kMaxEnvelopeSymbols;
+      source.prefix = encode_stream_header(header);
+    }
+    source.prefix = context.sealer->seal_envelope(source.prefix);
+    source.cipher = std::make_shared<StreamCipher>(context.sealer->get_keys(), source.prefix, header, symbol_bytes);
+  }
   source.stream_id = compute_stream_id(source.prefix);
-  source.layout = make_stream_layout(header, source.prefix.size(), symbol_bytes);
+  source.layout =
+      source.cipher ? source.cipher->get_layout() : make_stream_layout(header, source.prefix.size(), symbol_bytes);
   source.prefix.insert(source.prefix.end(), manifest.begin(), manifest.end());
   generations_.resize(source.layout.get_generation_count());
   source_ = std::make_shared<const StreamSource>(std::move(source));
@@ -73,7 +86,7 @@ bool OutgoingStream::exclude_probed_address(GroundAddress address) {
 }
 
 std::uint64_t OutgoingStream::get_confirmed_bytes() const {
-  return clip_range({0, total_rank_ * source_->layout.symbol_bytes}, source_->layout.content).length;
+  return clip_range({0, source_->layout.get_symbol_offset(total_rank_)}, source_->layout.content).length;
 }
 
 bool OutgoingStream::is_generation_complete(std::size_t index) const {

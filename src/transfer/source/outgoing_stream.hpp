@@ -27,6 +27,7 @@ class OutgoingStream {
   [[nodiscard]] const StreamSource& get_source() const { return *source_; }
   [[nodiscard]] GroundAddress get_destination() const { return destination_; }
   [[nodiscard]] bool is_probing() const { return !probed_addresses_.empty(); }
+  [[nodiscard]] bool is_unsent() const { return !is_steered_ && !is_probing() && total_rank_ == 0; }
   /// True once the ground has lost data of the stream, or has changed the node that receives it.
   [[nodiscard]] bool has_revoked_progress() const { return revocation_time_.has_value(); }
   [[nodiscard]] std::uint64_t get_confirmed_bytes() const;

@@ -216,6 +216,12 @@ class SpoolSender final : public Sender, private TransferListener {
   }
 
   void set_state_listener(StateListener listener) override { state_listener_ = std::move(listener); }
+  void set_stream_sealer(std::shared_ptr<const StreamSealer> sealer, TimePoint now) override {
+    context_.sealer = std::move(sealer);
+    for (const auto& [sequence, transfer] : std::map(open_transfers_)) {
+      if (transfer->file && transfer->file->reopen_unsent_streams(now)) on_changed(*transfer, now);
+    }
+  }
   void set_wall_clock(WallClock wall_clock) override { context_.settings.wall_clock = wall_clock; }
   void set_path_available(bool is_available, TimePoint now) override {
     exchange_.set_path_available(is_available, now);

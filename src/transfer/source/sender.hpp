@@ -15,6 +15,7 @@
 namespace crossflow {
 
 class Credentials;
+class StreamSealer;
 
 /// See NodeSettings for the members that have the same name there.
 struct SenderSettings {
@@ -104,6 +105,8 @@ class Sender : public FlowSource {
 
   /// `listener` runs each time a transfer enters a final state, after that state is durable.
   virtual void set_state_listener(StateListener listener) = 0;
+  /// Encrypts each stream of which nothing has left yet.
+  virtual void set_stream_sealer(std::shared_ptr<const StreamSealer> sealer, TimePoint now) = 0;
   virtual void set_wall_clock(WallClock wall_clock) = 0;
   /// Initially false. Without a path, the sender makes no request. Cheap if the value is unchanged.
   virtual void set_path_available(bool is_available, TimePoint now) = 0;

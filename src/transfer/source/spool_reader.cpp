@@ -2,6 +2,7 @@
 
 #include "base/coding/encoder.hpp"
 #include "base/file_system/damaged_file_reader.hpp"
+#include "transfer/format/stream_envelope.hpp"
 #include "transfer/source/record_status.hpp"
 
 namespace crossflow {
@@ -42,10 +43,11 @@ class SymbolRead {
       ByteRange stream_range =
           source.layout.get_row_range(spool_read_.batches[index].batch.header.block.generation_index, 0, 1);
       for (const Symbol& symbol : originals_[index]) {
-        const MutableByteView buffer = fill_prefix_and_padding(source, stream_range, symbol.get_bytes());
+        const MutableByteView buffer =
+            fill_prefix_and_padding(source, stream_range, symbol.get_bytes().last(stream_range.length));
         const std::uint64_t file_offset =
             source.layout.file_offset + clip_range(stream_range, source.layout.content).offset;
-        stream_range.offset += stream_range.length;
+        stream_range = {stream_range.offset + stream_range.length, symbol.size()};
         if (buffer.empty()) continue;
         if (file_offset != file_range.offset + file_range.length) {
           if (!buffers.empty()) RETURN_IF_ERROR(spool.read_content(handle, file_range.offset, buffers));
@@ -57,8 +59,16 @@ class SymbolRead {
       }
     }
     if (!buffers.empty()) RETURN_IF_ERROR(spool.read_content(handle, file_range.offset, buffers));
-    for (std::size_t index = 0; index < originals_.size(); ++index)
-      mix_symbols(originals_[index], spool_read_.batches[index].batch);
+    for (std::size_t index = 0; index < originals_.size(); ++index) {
+      auto& [source, kind, batch] = spool_read_.batches[index];
+      if (source->cipher) {
+        std::vector<MutableByteView> pieces(originals_[index].size());
+        std::ranges::transform(originals_[index], pieces.begin(), &Symbol::get_bytes);
+        source->cipher->encrypt_generation(batch.header.block.generation_index, std::move(pieces));
+        batch.header.is_ciphertext = true;  // Nothing else in a source may set it.
+      }
+      mix_symbols(originals_[index], batch);
+    }
     return {};
   }
 

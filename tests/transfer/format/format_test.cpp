@@ -1,5 +1,6 @@
 // The parsers of the transfer formats, and receipts that must not delete a file.
 #include "base/crypto/sha256.hpp"
+#include "base/crypto/stream_keys.hpp"
 #include "base/wire/protobuf_bytes.hpp"
 #include "tests/transfer/transfer_network.hpp"
 #include "transfer/format/receipt.hpp"
@@ -34,8 +35,9 @@ TEST(ManifestTest, LargestFileFitsEveryLimit) {
                                           std::vector<Digest>(kMaxStoredSegmentCount),
                                           {{"", std::string(kMaxMetadataBytes, 'v')}}});
   EXPECT_LE(manifest.size(), kMaxManifestBytes);
-  EXPECT_LT(segmentation.segment_bytes + kMaxManifestBytes,
-            kMaxStreamGenerations * kMaxGenerationSymbols * SymbolFormat{kMinMtu}.get_symbol_bytes());
+  EXPECT_LT(
+      segmentation.segment_bytes + kMaxManifestBytes,
+      kMaxStreamGenerations * (kMaxGenerationSymbols * SymbolFormat{kMinMtu}.get_symbol_bytes() - kSyntheticIvBytes));
 }
 
 StreamHeader make_largest_header() {

@@ -1,0 +1,28 @@
+#include "node/satellite/stream_key_selector.hpp"
+
+#include "base/crypto/credentials.hpp"
+#include "base/crypto/installation_key.hpp"
+#include "transfer/format/stream_envelope.hpp"
+#include "transfer/source/sender.hpp"
+
+namespace crossflow {
+
+void StreamKeySelector::poll(TimePoint now, WallTime wall_time) {
+  std::optional<StreamPublicKey> ground_key = credentials_.get_installation_key().public_key;
+  StreamKeyKind kind = StreamKeyKind::Installation;
+  if (const std::optional<AnnouncedKeys>& keys = replica_.get_keys()) {
+    kind = wall_time < keys->daily_expiry ? StreamKeyKind::Daily : StreamKeyKind::Reserve;
+    ground_key = kind == StreamKeyKind::Daily ? keys->daily_key : keys->reserve_key;
+  }
+  if (!is_enabled_ || !ground_key || (ground_key == ground_key_ && replica_.get_ephemeral_key() == ephemeral_key_))
+    return;
+  ground_key_ = ground_key;
+  ephemeral_key_ = replica_.get_ephemeral_key();
+  // Only a faulty ground node signs an invalid key. The previous one then stays in use.
+  auto sealer = StreamSealer::create(ephemeral_key_, *ground_key);
+  if (!sealer) return;
+  kind_ = kind;
+  sender_.set_stream_sealer(std::move(*sealer), now);
+}
+
+}  // namespace crossflow

@@ -1,0 +1,29 @@
+// Chooses the ground's key for which a satellite encrypts its new streams (journal/end-to-end-encryption.md).
+#pragma once
+
+#include "fleet/agent/stream_key_replica.hpp"
+
+namespace crossflow {
+
+class Sender;
+
+class StreamKeySelector {
+ public:
+  /// The referenced objects must outlive the selector.
+  StreamKeySelector(bool is_enabled, const Credentials& credentials, const StreamKeyReplica& replica, Sender& sender)
+      : is_enabled_(is_enabled), credentials_(credentials), replica_(replica), sender_(sender) {}
+
+  void poll(TimePoint now, WallTime wall_time);
+  [[nodiscard]] StreamKeyKind get_kind() const { return kind_; }
+
+ private:
+  const bool is_enabled_;
+  const Credentials& credentials_;
+  const StreamKeyReplica& replica_;
+  Sender& sender_;
+  StreamKeyKind kind_ = StreamKeyKind::None;
+  std::optional<StreamPublicKey> ground_key_;
+  StreamPrivateKey ephemeral_key_{};
+};
+
+}  // namespace crossflow

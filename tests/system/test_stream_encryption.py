@@ -1,0 +1,195 @@
+"""Only the ground nodes can read a file, and no loss of their keys makes it undeliverable."""
+
+import json
+import re
+import shutil
+import socket
+import threading
+from collections import Counter
+from collections.abc import Iterator
+from contextlib import contextmanager
+from pathlib import Path
+
+import pytest
+from fleet_operator import Operator
+from local_fleet import (
+    LAST_RELEASE_BINARY,
+    LocalFleet,
+    Node,
+    link_nodes,
+    remove_installation_key,
+    run_crossflow,
+    wait_until,
+)
+
+MARKER = b"secret imagery. "
+FILE_NAME = "secret-name.bin"
+DATA_PACKET_TYPE = 0x23
+CIPHERTEXT_PACKET_TYPE = 0x27
+needs_last_release = pytest.mark.skipif(
+    not LAST_RELEASE_BINARY.exists(), reason="not built; run scripts/build-released.sh"
+)
+
+
+def read_public_keys(fleet: LocalFleet) -> bytes:
+    """Returns the part of the source's file that a ground node has signed, without its version."""
+    path = fleet.directory / "source/stream-keys/public-keys.1"
+    match = re.search(rb"\x12\x20.{32}\x18.{6}\x22\x20.{32}", path.read_bytes() if path.exists() else b"", re.DOTALL)
+    return match[0] if match else b""
+
+
+def deliver_file(fleet: LocalFleet, file_id: str = "scene") -> None:
+    path = fleet.directory / FILE_NAME
+    path.write_bytes(MARKER * 200_000)
+    [transfer] = fleet.nodes["source"].send_files("--wait", "--file-id", file_id, path)
+    assert fleet.get_release_path(transfer).read_bytes() == path.read_bytes()
+
+
+def has_plaintext(node: Node) -> bool:
+    """Freed symbols stay in their pool, so the memory also shows what the node has relayed."""
+    process = Path(f"/proc/{node.process.pid}")
+    with (process / "mem").open("rb", buffering=0) as memory:
+        for start, end in re.findall(r"^(\w+)-(\w+) rw", (process / "maps").read_text(), re.MULTILINE):
+            memory.seek(int(start, 16))
+            if MARKER in memory.read(int(end, 16) - int(start, 16)):
+                return True
+    return False
+
+
+@contextmanager
+def record_traffic(first: Node, second: Node) -> Iterator[list[bytes]]:
+    """Routes the link from the last port of `first` to the first port of `second` through a recording proxy."""
+    datagrams: list[bytes] = []
+    stop = threading.Event()
+    addresses = [(host, int(port)) for host, port in (node.settings["listen"].split(":") for node in (first, second))]
+
+    def forward_datagrams() -> None:
+        while not stop.is_set():
+            try:
+                datagram, sender = proxy.recvfrom(65536)
+            except TimeoutError:
+                continue
+            datagrams.append(datagram)
+            proxy.sendto(datagram, addresses[sender == addresses[0]])
+
+    with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as proxy:
+        proxy.bind(("127.0.0.1", 0))
+        proxy.settimeout(0.1)
+        for port in first.settings["ports"][-1], second.settings["ports"][0]:
+            port["peer"] = "{}:{}".format(*proxy.getsockname())
+        thread = threading.Thread(target=forward_datagrams)
+        thread.start()
+        try:
+            yield datagrams
+        finally:
+            stop.set()
+            thread.join()
+
+
+def get_encryption(operator: Operator) -> dict[str, str]:
+    nodes = json.loads(operator.run_command("status", "--json").stdout)["nodes"]
+    return {node["name"]: node["encryption"] for node in nodes}
+
+
+@pytest.mark.parametrize("is_encrypted", [True, False])
+def test_relay_and_station_see_plaintext_only_without_encryption(fleet: LocalFleet, is_encrypted: bool) -> None:
+    source = fleet.add_chain(1, 50)
+    source.settings["disabled_features"] = [] if is_encrypted else ["encryption"]
+    relay, station = fleet.nodes["relay-0"], fleet.nodes["station"]
+    with record_traffic(relay, station) as datagrams:
+        fleet.start_nodes()
+        deliver_file(fleet)
+    assert [has_plaintext(node) for node in (relay, station)] == [not is_encrypted] * 2
+    counts = Counter(datagram[0] for datagram in datagrams)
+    assert counts[CIPHERTEXT_PACKET_TYPE if is_encrypted else DATA_PACKET_TYPE] > 2200
+    assert counts[DATA_PACKET_TYPE if is_encrypted else CIPHERTEXT_PACKET_TYPE] == 0
+    assert not any(MARKER in datagram or FILE_NAME.encode() in datagram for datagram in datagrams)
+
+
+@needs_last_release
+def test_station_of_a_new_fleet_gains_nothing_by_withholding_the_keys(fleet: LocalFleet) -> None:
+    fleet.add_chain(1, 100, delay_ms=5, loss=0.05)
+    fleet.nodes["station"].binary = LAST_RELEASE_BINARY  # It passes no keys on.
+    fleet.start_nodes()
+    deliver_file(fleet)
+    assert not read_public_keys(fleet)
+    assert not has_plaintext(fleet.nodes["station"])
+
+
+@needs_last_release
+def test_upgraded_fleet_starts_to_encrypt_and_continues_after_a_rollback(fleet: LocalFleet) -> None:
+    remove_installation_key(fleet.directory / "keys")
+    source = fleet.add_chain(1, 100, delay_ms=5, loss=0.05)
+    station = fleet.nodes["station"]
+
+    def restart_node(node: Node, binary: Path | None) -> None:
+        assert node.stop() == 0
+        node.binary = binary
+        node.start()
+
+    station.binary = LAST_RELEASE_BINARY
+    fleet.start_nodes()
+    deliver_file(fleet, "before")
+    assert has_plaintext(station)
+    operator = Operator(fleet, "ground")
+    expected = {"source": "off", "relay-0": "off", "station": "unsupported", "ground": "daily"}
+    wait_until(lambda: get_encryption(operator) == expected)
+    assert "Upgrade these nodes for end-to-end encryption: station\n" in operator.run_command("status").stdout
+
+    restart_node(station, None)
+    wait_until(lambda: set(get_encryption(operator).values()) == {"daily"})
+    restart_node(station, LAST_RELEASE_BINARY)
+    restart_node(source, None)
+    deliver_file(fleet, "after")
+    assert not has_plaintext(station)
+    restart_node(source, LAST_RELEASE_BINARY)
+    deliver_file(fleet, "rolled-back")
+
+
+def test_file_is_delivered_after_all_private_keys_are_lost(fleet: LocalFleet) -> None:
+    fleet.add_chain(1, 100, delay_ms=5, loss=0.05)
+    ground = fleet.nodes["ground"]
+    fleet.start_nodes()
+    wait_until(lambda: read_public_keys(fleet))
+    first_keys = read_public_keys(fleet)
+    assert (fleet.directory / "ground/stream-keys").stat().st_mode & 0o077 == 0
+    ground.stop()
+    shutil.rmtree(fleet.directory / "ground/stream-keys")
+    ground.start()
+    deliver_file(fleet)
+    assert read_public_keys(fleet) != first_keys
+    assert not has_plaintext(fleet.nodes["station"])
+
+
+def test_added_ground_node_gets_the_keys_and_a_revocation_replaces_them(fleet: LocalFleet) -> None:
+    fleet.add_chain(1, 100, delay_ms=5, loss=0.05)
+    first = fleet.nodes["ground"]
+    added = fleet.add_node("added", "ground")
+    link_nodes(fleet.nodes["station"], added, 100, delay_ms=5)
+    for node in set(fleet.nodes.values()) - {added}:
+        node.start()
+    wait_until(lambda: read_public_keys(fleet))
+    first_keys = read_public_keys(fleet)
+    added.start()
+    for index in range(1000):
+        deliver_file(fleet, f"scene-{index}")
+        if added.get_report()["receiver"]["released_files"] > 0:
+            break
+    assert read_public_keys(fleet) == first_keys
+    assert added.get_report()["receiver"]["unknown_key_segments"] == 0
+
+    first.stop()
+    run_crossflow("keys", "revoke", "ground", "--keys", fleet.directory / "keys", "--socket", added.socket_path)
+    wait_until(lambda: read_public_keys(fleet)[:34] != first_keys[:34])
+    assert read_public_keys(fleet)[-32:] != first_keys[-32:]
+    deliver_file(fleet, "after")
+    assert not has_plaintext(fleet.nodes["station"])
+
+
+def test_ground_node_refuses_a_key_file_without_the_installation_key(fleet: LocalFleet) -> None:
+    ground = fleet.add_node("ground", "ground")
+    path = fleet.directory / "keys/ground.key"
+    path.write_text(path.read_text().partition("Installation-Key:")[0])
+    assert "lacks the 'Installation-Key:' line" in run_crossflow(
+        "node", "--config", ground.write_configuration(), exit_code=2
+    ).stderr
