@@ -33,12 +33,15 @@ StreamKeyReplica::StreamKeyReplica(const std::string& directory, const Credentia
   if (!result && credentials_.get_installation_key().public_key) replace_ephemeral_key();
 }
 
-// A satellite keeps encrypting after the signer's revocation, so only the file's hash is checked.
 Result<> StreamKeyReplica::load_file() {
   ASSIGN_OR_RETURN(const auto file,
                    read_key_file(file_system_, path_).and_then(fleet::decode_message<fleet::StreamKeyFile>));
   ASSIGN_OR_RETURN(const Digest ephemeral_key, to_digest(as_byte_view(file.ephemeral_key())));
-  if (file.has_document()) RETURN_IF_ERROR(apply_document(file.document(), file.signer_id()));
+  // After its signer's revocation or a change of the CA, a document still serves for encryption until any other arrives.
+  if (file.has_document() && !merge_document(file.document())) {
+    RETURN_IF_ERROR(apply_document(file.document(), /*signer_id=*/0));
+    version_ = 0;
+  }
   ephemeral_key_ = {ephemeral_key};
   save_time_.reset();
   if (ephemeral_key == Digest()) replace_ephemeral_key();  // The directory has been a station's.
@@ -50,7 +53,6 @@ void StreamKeyReplica::save_file() {
   is_saving_ = true;
   fleet::StreamKeyFile file;
   if (keys_) file.mutable_document()->ParseFromString(document_);
-  file.set_signer_id(signer_id_);
   file.set_ephemeral_key(to_field(ephemeral_key_));
   executor_.submit_work(
       [this, contents = encode_protobuf(file)] { return write_key_file(file_system_, path_, contents); },

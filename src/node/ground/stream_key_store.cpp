@@ -107,9 +107,11 @@ StreamKeyStore::StreamKeyStore(std::shared_ptr<Database> database, FileSystem& f
   load_file();
 }
 
-// Without a readable file, the node gets the keys as a new one does.
+// Without a readable file, the node gets the keys as a new one does. So it does with a new certificate, or a new CA.
 void StreamKeyStore::load_file() {
-  const auto state = read_key_file(file_system_, directory_ + kFileName).and_then(parse_protobuf<key_ring::State>);
+  auto state = read_key_file(file_system_, directory_ + kFileName).and_then(parse_protobuf<key_ring::State>);
+  if (state && state->certificate() != as_string_view(credentials_.get_certificate()))
+    state = make_error(ErrorCode::NotFound, "the keys are those of another certificate");
   wrapping_key_ = state ? to_key<StreamPrivateKey>(state->wrapping_key()) : generate_key();
   public_wrapping_key_ = derive_public_key(wrapping_key_);
   if (!state) return;
@@ -124,6 +126,7 @@ Result<> StreamKeyStore::save_file() {
   if (!needs_save_) return {};
   key_ring::State state;
   *state.mutable_ring() = ring_;
+  state.set_certificate(to_field(credentials_.get_certificate()));
   state.set_wrapping_key(to_field(wrapping_key_));
   for (const auto& [public_key, private_key] : private_keys_) state.add_private_keys(to_field(private_key));
   RETURN_IF_ERROR(write_key_file(file_system_, directory_ + kFileName, encode_protobuf(state)));

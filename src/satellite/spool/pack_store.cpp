@@ -140,7 +140,10 @@ Result<> PackStore::commit_group(std::span<NewSpoolFile* const> files) {
   lock.lock();
   shared_pack_bytes_ = end.value_or(kTargetPackBytes);  // Nothing is appended after bytes in an unknown state.
   lock.unlock();
-  if (end) return {};
+  if (end) {
+    repeat_truncations();  // The volume works again, and this may be the retry of a refused file.
+    return {};
+  }
   erase_entries({&placeholder, 1});
   const bool is_pack_removed = end.error().code == ErrorCode::NotFound && placeholder.entry_offset > 0;
   if (is_pack_removed) return commit_group(files);  // Starts a new pack.
