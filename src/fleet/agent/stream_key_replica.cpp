@@ -37,7 +37,8 @@ Result<> StreamKeyReplica::load_file() {
   ASSIGN_OR_RETURN(const auto file,
                    read_key_file(file_system_, path_).and_then(fleet::decode_message<fleet::StreamKeyFile>));
   ASSIGN_OR_RETURN(const Digest ephemeral_key, to_digest(as_byte_view(file.ephemeral_key())));
-  // After its signer's revocation or a change of the CA, a document still serves for encryption until any other arrives.
+  // After its signer's revocation or a change of the CA, a document still serves for encryption until any other
+  // arrives.
   if (file.has_document() && !merge_document(file.document())) {
     RETURN_IF_ERROR(apply_document(file.document(), /*signer_id=*/0));
     version_ = 0;

@@ -132,7 +132,8 @@ void GroundNode::admit_early_inputs(TimePoint now) {
 }
 
 void GroundNode::announce_store_state(TimePoint now) {
-  const StoreState store_state = key_agent_.lacks_keys() ? StoreState::Closed : receiver_.get_store_monitor().get_node_state(now);
+  const StoreState store_state =
+      key_agent_.lacks_keys() ? StoreState::Closed : receiver_.get_store_monitor().get_node_state(now);
   // A node that owns no address ranks like one without a store.
   const StoreState state = membership_.owns_addresses() ? store_state : StoreState::Closed;
   for (PortIndex port = 0; port < announced_states_.size(); ++port) {
