@@ -108,6 +108,7 @@ its paths; [the manual](../README.md#manual) describes today's. [`bugs`](bugs/) 
 - [Packets that a hop only authenticates](ciphertext-packets.md)
 - [Shards against the pipeline](relay-shards.md)
 - [Several cores for one node's packets](packet-threads.md)
+- [Runs of packets, and lanes](packet-lanes.md)
 - [Memory layout, slow deletion and the measuring method](node-memory-layout.md)
 - [The event loop and the emulated network](event-loop.md)
 - [The CPU time of an idle node](idle-cost.md)

@@ -60,8 +60,12 @@ class ImpairedNetwork final : public Network, private DatagramSink, private Pack
     return delayed_.emplace_back(TimePoint::clock::now() + kRoundTrip, Bytes(size)).second;
   }
   PacketOffload* find_offload(PortIndex /*port*/) override { return this; }
-  Ticket defer_packet(PortIndex port, const SharedKey& key, const DeferredPacket& packet) override {
-    if (!draw_loss()) last_ticket_ = sink_->find_offload(port)->defer_packet(port, key, packet);
+  Ticket defer_run(PortIndex port, const SharedKey& key, const OutgoingRun& run) override {
+    for (std::size_t start = 0, end = 0; start < run.get_packet_count(); start = ++end) {
+      while (end < run.get_packet_count() && !draw_loss()) ++end;
+      if (end > start)
+        last_ticket_ = sink_->find_offload(port)->defer_run(port, key, run.get_slice(start, end - start));
+    }
     return last_ticket_;
   }
   void wait_for_packets(Ticket ticket) override { sink_->find_offload(0)->wait_for_packets(ticket); }
@@ -69,9 +73,22 @@ class ImpairedNetwork final : public Network, private DatagramSink, private Pack
 
   ReceiveKey get_receive_key(PortIndex port) const override { return target_->get_receive_key(port); }
   void handle_decrypted_packets(PortIndex port, const DecryptedPackets& decrypted, TimePoint now) override {
-    const auto lost = std::ranges::remove_if(decrypted.packets, [&](const DataPacket&) { return draw_loss(); });
-    const std::span<DataPacket> packets(decrypted.packets.begin(), lost.begin());
-    target_->handle_decrypted_packets(port, {decrypted.key, packets, decrypted.datagram_bytes, decrypted.arrival}, now);
+    runs_.clear();
+    Symbol* input = decrypted.symbols.data();
+    std::size_t symbol_count = 0;
+    for (const IncomingRun& run : decrypted.runs) {
+      std::uint64_t kept_mask = 0;
+      for (std::uint64_t mask = run.offset_mask; mask != 0; mask &= mask - 1, ++input) {
+        if (draw_loss()) continue;
+        kept_mask |= mask & ~(mask - 1);
+        std::swap(decrypted.symbols[symbol_count++], *input);
+      }
+      if (kept_mask != 0) runs_.push_back(run.select_packets(kept_mask));
+    }
+    target_->handle_decrypted_packets(
+        port,
+        {decrypted.key, runs_, decrypted.symbols.first(symbol_count), decrypted.datagram_bytes, decrypted.arrival},
+        now);
   }
 
   Network& inner_;
@@ -81,6 +98,7 @@ class ImpairedNetwork final : public Network, private DatagramSink, private Pack
   DecryptionTarget* target_ = nullptr;
   DatagramSink* sink_ = nullptr;
   Ticket last_ticket_ = 0;
+  std::vector<IncomingRun> runs_;
   std::deque<std::pair<TimePoint, Bytes>> delayed_;
   std::array<std::uint8_t, kMaxMtu> lost_datagram_{};
 };

@@ -25,13 +25,17 @@ Decoder::Decoder(std::size_t symbol_count, const FieldKernel& kernel) : kernel_(
   slot_mask_ = ~std::uint64_t{0} >> (kMaxCodedSymbols - symbol_count);
 }
 
+bool Decoder::add_originals(std::uint64_t index_mask) {
+  CROSSFLOW_CHECK((index_mask & ~slot_mask_) == 0);
+  if ((occupied_mask_ & index_mask) != 0) return false;
+  occupied_mask_ |= index_mask;
+  original_mask_ |= index_mask;
+  return true;
+}
+
 std::optional<std::size_t> Decoder::add_original(std::size_t index) {
   CROSSFLOW_CHECK(index < symbol_count_);
-  if ((occupied_mask_ & make_bit(index)) == 0) {
-    occupied_mask_ |= make_bit(index);
-    original_mask_ |= make_bit(index);
-    return index;
-  }
+  if (add_originals(make_bit(index))) return index;
   if ((original_mask_ & make_bit(index)) != 0) return std::nullopt;
   CoefficientRow unit_row{};
   unit_row[index] = 1;

@@ -20,6 +20,8 @@ class Decoder {
   /// `index` must be below symbol_count. An original always belongs in slot `index`. If the returned slot is another
   /// one, the caller must first move the mixture that occupies slot `index` there.
   std::optional<std::size_t> add_original(std::size_t index);
+  /// Adds the originals of `index_mask` if all of their slots are empty. Otherwise it adds none, and returns false.
+  bool add_originals(std::uint64_t index_mask);
   /// `coefficients` must be zero from symbol_count on.
   std::optional<std::size_t> add_mixture(const CoefficientRow& coefficients);
 

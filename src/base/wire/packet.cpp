@@ -1,5 +1,7 @@
 #include "base/wire/packet.hpp"
 
+#include <cstring>
+
 #include "base/wire/little_endian.hpp"
 
 namespace crossflow {
@@ -10,6 +12,7 @@ enum DataHeaderOffset : std::uint8_t {
   kRowMask = 8,
   kDestination = 16,
   kHandoffIdAndCodingIndex = 20,
+  kCodingIndex = 23,
   kGenerationIndexAndMixtureCount = 24,
   kRepairSeed = 26,
   kDeadline = 28,
@@ -112,6 +115,25 @@ std::optional<DataHeader> parse_data_header(const std::uint8_t* input, TimePoint
   if (!is_valid) header.reset();
   return header;
 }
+
+EncodedDataHeader make_row_header(const EncodedDataHeader& first, std::size_t offset, bool is_round_end) {
+  EncodedDataHeader header = first;
+  header[kCodingIndex] = static_cast<std::uint8_t>(first[kCodingIndex] + offset);
+  header[kFlags] =
+      (first[kFlags] & ~kRoundEndFlag) | (offset > 0 ? kBackToBackFlag : 0) | (is_round_end ? kRoundEndFlag : 0);
+  return header;
+}
+
+bool is_row_header(const EncodedDataHeader& header, const EncodedDataHeader& first, std::size_t offset) {
+  const auto is_equal = [&](std::size_t begin, std::size_t end) {
+    return std::memcmp(&header[begin], &first[begin], end - begin) == 0;
+  };
+  return header[kCodingIndex] == first[kCodingIndex] + offset &&
+         (header[kFlags] | kRoundEndFlag) == (first[kFlags] | kRoundEndFlag | kBackToBackFlag) &&
+         is_equal(0, kCodingIndex) && is_equal(kCodingIndex + 1, kFlags) && is_equal(kFlags + 1, kDataHeaderBytes);
+}
+
+bool has_round_end(const EncodedDataHeader& header) { return (header[kFlags] & kRoundEndFlag) != 0; }
 
 bool restore_padding(const DataHeader& header, const SymbolFormat& format, std::size_t datagram_bytes, Symbol& symbol) {
   if (header.batch.padding_bytes >= format.get_symbol_bytes()) return false;

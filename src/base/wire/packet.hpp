@@ -97,10 +97,17 @@ struct DataHeader {
   }
 };
 
+using EncodedDataHeader = std::array<std::uint8_t, kDataHeaderBytes>;
+
 /// Writes kDataHeaderBytes. The deadline is encoded relative to `now`.
 void encode_data_header(const DataHeader& header, TimePoint now, std::uint8_t* output);
 /// Reads kDataHeaderBytes. Returns nullopt if a field is out of range.
 std::optional<DataHeader> parse_data_header(const std::uint8_t* input, TimePoint now);
+/// Returns the encoded header of the row that follows the one of `first` by `offset` packets in the same burst.
+EncodedDataHeader make_row_header(const EncodedDataHeader& first, std::size_t offset, bool is_round_end);
+/// True if `header` equals a result of make_row_header() for an `offset` above 0.
+[[nodiscard]] bool is_row_header(const EncodedDataHeader& header, const EncodedDataHeader& first, std::size_t offset);
+[[nodiscard]] bool has_round_end(const EncodedDataHeader& header);
 /// Appends the zeros that the packet has omitted to `symbol`. Returns false if `datagram_bytes` contradicts `header`.
 bool restore_padding(const DataHeader& header, const SymbolFormat& format, std::size_t datagram_bytes, Symbol& symbol);
 

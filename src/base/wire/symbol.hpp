@@ -74,4 +74,10 @@ class Symbol {
   std::unique_ptr<std::uint8_t, Recycler> block_{nullptr, Recycler{0, 0}};
 };
 
+/// Prefetches the symbols that a loop with kPrefetchDistance would miss.
+[[gnu::always_inline]] inline void prefetch_first_symbols(std::span<const Symbol> symbols) {
+  for (std::size_t index = 0; index < kPrefetchDistance && index < symbols.size(); ++index)
+    symbols[index].prefetch_block();
+}
+
 }  // namespace crossflow

@@ -55,7 +55,7 @@ void EventLoop::run(const TaskQueue::Task& before_poll, const TaskQueue::Task& a
 ReceiveKey EventLoop::get_receive_key(PortIndex port) const { return node_.get_link(port).get_receive_key(); }
 
 void EventLoop::handle_decrypted_packets(PortIndex port, const DecryptedPackets& packets, TimePoint now) {
-  datagram_count_ += packets.packets.size();
+  datagram_count_ += packets.symbols.size();
   node_.get_link(port).handle_decrypted_packets(packets, now);
 }
 

@@ -6,32 +6,22 @@
 
 #include "daemon/runtime/resource_limits.hpp"
 #include "daemon/udp/address_validator.hpp"
-#include "daemon/udp/receive_pipeline.hpp"
-#include "daemon/udp/send_pipeline.hpp"
+#include "daemon/udp/lane_scheduler.hpp"
 
 namespace crossflow {
 namespace {
 
-/// Socket calls keep their order, so further threads help only with a slow cipher (journal/packet-threads.md).
+/// More lanes add CPU time, and little rate (journal/packet-lanes.md).
 constexpr std::size_t kMaxDefaultThreadCount = 4;
 
 class SocketNetwork final : public UdpNetwork, private DatagramSink, private PacketOffload {
  public:
   SocketNetwork(std::span<const PortEndpoints> ports, const UdpSettings& settings, std::size_t thread_count)
-      : settings_(settings),
-        receive_keys_(ports.size()),
-        pool_(thread_count, settings.max_utilization,
-              [this](CooperativePool::Lock& lock, std::size_t thread_index) {
-                return sender_.run_job(lock, thread_index) || receiver_.run_job(lock, thread_index);
-              }),
-        sender_(pool_, thread_count),
-        receiver_(pool_, thread_count, receive_keys_) {
+      : settings_(settings), receive_keys_(ports.size()), lanes_(thread_count, settings.max_utilization) {
     std::map<std::string, std::size_t> port_counts;
     for (const PortEndpoints& port : ports) ++port_counts[port.listen];
     for (const PortEndpoints& port : ports) ports_.push_back({.shares_socket = port_counts[port.listen] > 1});
   }
-
-  ~SocketNetwork() override { pool_.stop(); }
 
   Result<> connect_port(PortIndex port, const PortAddresses& addresses) override {
     ASSIGN_OR_RETURN(Listener * listener, open_listener(addresses.listen));
@@ -91,32 +81,33 @@ class SocketNetwork final : public UdpNetwork, private DatagramSink, private Pac
   void set_decryption_target(DecryptionTarget& target) override { decryption_target_ = &target; }
 
   void receive_datagrams(const WallClock& wall_clock, const DatagramHandler& handler) override {
-    pool_.set_owner_busy(true, TimePoint::clock::now());
+    lanes_.get_threads().set_owner_busy(true, TimePoint::clock::now());
     update_receive_keys();
     for (auto& entry : listeners_) {
       Listener& listener = entry.second;
       if (listener.ports.empty()) listener.accepts_any_sender = false;
-      const auto handle_run = [&](const ReceivedRun& run, std::span<DataPacket> packets, ByteView datagram) {
-        if (!validate_address(listener.socket, run, datagram)) deliver_run(run, packets, datagram, handler);
+      const auto handle_item = [&](const ReceivedItem& item) {
+        if (!validate_address(listener.socket, item.origin, item.datagram)) deliver_item(item, handler);
       };
-      counters_.ignored_datagrams += receiver_.drain_socket(
-          listener, kMaxReceiveCalls * std::tuple_size_v<ReceiveSlots>, wall_clock, std::ref(handle_run));
+      counters_.ignored_datagrams +=
+          lanes_.drain_socket(listener, receive_keys_, kMaxReceiveCalls * std::tuple_size_v<ReceiveSlots>, wall_clock,
+                              std::ref(handle_item));
       listener.socket.flush_datagrams();
     }
     // The handler adds ports, which must not happen during a drain.
     for (const SocketAddress& sender : std::exchange(validated_senders_, {}))
       sender_handler_(sender, TimePoint::clock::now());
-    pool_.set_owner_busy(false, TimePoint::clock::now());
+    lanes_.get_threads().set_owner_busy(false, TimePoint::clock::now());
   }
 
   DatagramSink& get_sink(WallTime /*now*/) override {
-    pool_.set_owner_busy(true, TimePoint::clock::now());
+    lanes_.get_threads().set_owner_busy(true, TimePoint::clock::now());
     return *this;
   }
 
   void flush_datagrams() override {
-    sender_.flush_datagrams(counters_);
-    pool_.set_owner_busy(false, TimePoint::clock::now());
+    lanes_.flush_datagrams(counters_);
+    lanes_.get_threads().set_owner_busy(false, TimePoint::clock::now());
   }
 
   const NetworkCounters& get_counters() const override { return counters_; }
@@ -140,23 +131,23 @@ class SocketNetwork final : public UdpNetwork, private DatagramSink, private Pac
   }
 
   /// Returns true if the datagram is not for a link.
-  bool validate_address(UdpSocket& socket, const ReceivedRun& run, ByteView datagram) {
+  bool validate_address(UdpSocket& socket, const DatagramOrigin& origin, ByteView datagram) {
     if (datagram.size() != AddressValidator::kPacketBytes) return false;
     const auto send_packet = [&](const AddressValidator::Packet& packet) {
-      std::ranges::copy(packet, socket.append_datagram(run.sender, packet.size(), run.local_address).begin());
+      std::ranges::copy(packet, socket.append_datagram(origin.sender, packet.size(), origin.local_address).begin());
     };
     const TimePoint now = TimePoint::clock::now();
     if (AddressValidator::is_challenge(datagram)) {
-      if (run.is_from_peer) send_packet(AddressValidator::make_response(datagram));
+      if (origin.is_from_peer) send_packet(AddressValidator::make_response(datagram));
       return true;
     }
-    SendRoute* route = run.port ? &ports_[*run.port].route : nullptr;
-    if (route == nullptr || (allows_roaming_ && route->peer != run.sender && !has_session(*run.port))) {
-      if (run.is_from_peer || validator_.verify_response(datagram, run.sender, now)) {
-        if (route != nullptr) *route = {&socket, run.sender, run.local_address};
-        if (route == nullptr) validated_senders_.insert(run.sender);
+    SendRoute* route = origin.port ? &ports_[*origin.port].route : nullptr;
+    if (route == nullptr || (allows_roaming_ && route->peer != origin.sender && !has_session(*origin.port))) {
+      if (origin.is_from_peer || validator_.verify_response(datagram, origin.sender, now)) {
+        if (route != nullptr) *route = {&socket, origin.sender, origin.local_address};
+        if (route == nullptr) validated_senders_.insert(origin.sender);
       } else if (AddressValidator::is_discovery(datagram)) {
-        send_packet(validator_.make_challenge(run.sender, now));
+        send_packet(validator_.make_challenge(origin.sender, now));
       }
     }
     return route == nullptr || AddressValidator::is_response(datagram);
@@ -171,20 +162,20 @@ class SocketNetwork final : public UdpNetwork, private DatagramSink, private Pac
       discarded_datagram_.resize(size);
       return discarded_datagram_;
     }
-    return sender_.append_datagram(ports_[port].route, size);
+    return lanes_.append_datagram(ports_[port].route, size);
   }
 
   PacketOffload* find_offload(PortIndex port) override { return ports_[port].route.socket != nullptr ? this : nullptr; }
 
-  Ticket defer_packet(PortIndex port, const SharedKey& key, const DeferredPacket& packet) override {
-    ++counters_.sent_datagrams;
-    counters_.sent_bytes += packet.datagram_bytes;
-    return sender_.defer_packet(ports_[port].route, key, packet);
+  Ticket defer_run(PortIndex port, const SharedKey& key, const OutgoingRun& run) override {
+    counters_.sent_datagrams += run.get_packet_count();
+    counters_.sent_bytes += run.get_packet_count() * run.datagram_bytes;
+    return lanes_.defer_run(ports_[port].route, key, run);
   }
 
-  void wait_for_packets(Ticket ticket) override { sender_.wait_for_packets(ticket); }
+  void wait_for_packets(Ticket ticket) override { lanes_.wait_for_packets(ticket); }
 
-  bool has_high_load() const override { return pool_.has_high_load(); }
+  bool has_high_load() const override { return lanes_.has_high_load(); }
 
   void update_receive_keys() {
     if (decryption_target_ == nullptr) return;
@@ -195,19 +186,20 @@ class SocketNetwork final : public UdpNetwork, private DatagramSink, private Pac
     }
   }
 
-  void deliver_run(const ReceivedRun& run, std::span<DataPacket> packets, ByteView datagram,
-                   const DatagramHandler& handler) {
-    Port& port = ports_[*run.port];
-    if (run.is_from_peer || port.route.source == LocalAddress{}) port.route.source = run.local_address;
-    counters_.received_datagrams += std::max<std::size_t>(packets.size(), 1);
-    counters_.received_bytes += run.byte_count;
+  void deliver_item(const ReceivedItem& item, const DatagramHandler& handler) {
+    const DatagramOrigin& origin = item.origin;
+    const PortIndex index = *origin.port;
+    Port& port = ports_[index];
+    if (origin.is_from_peer || port.route.source == LocalAddress{}) port.route.source = origin.local_address;
+    counters_.received_datagrams += std::max<std::size_t>(item.symbols.size(), 1);
+    counters_.received_bytes += item.byte_count;
     const TimePoint now = TimePoint::clock::now();
-    if (packets.empty()) {
-      port.receives_data |= is_data_packet(datagram);
-      handler(*run.port, datagram, run.arrival, now);
+    if (item.runs.empty()) {
+      port.receives_data |= is_data_packet(item.datagram);
+      handler(index, item.datagram, origin.arrival, now);
     } else {
       decryption_target_->handle_decrypted_packets(
-          *run.port, {*receive_keys_[*run.port].key, packets, run.byte_count, run.arrival}, now);
+          index, {*receive_keys_[index].key, item.runs, item.symbols, item.byte_count, origin.arrival}, now);
     }
   }
 
@@ -222,9 +214,7 @@ class SocketNetwork final : public UdpNetwork, private DatagramSink, private Pac
   SenderHandler sender_handler_;
   std::set<SocketAddress> validated_senders_;
   bool allows_roaming_ = false;
-  CooperativePool pool_;
-  SendPipeline sender_;
-  ReceivePipeline receiver_;
+  LaneScheduler lanes_;  // Last, because its threads use the sockets.
 };
 
 }  // namespace

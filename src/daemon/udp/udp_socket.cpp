@@ -1,5 +1,6 @@
 #include "daemon/udp/udp_socket.hpp"
 
+#include <linux/filter.h>
 #include <netinet/udp.h>
 
 #include "daemon/runtime/log.hpp"
@@ -10,6 +11,8 @@ namespace {
 /// Older kernels limit a batch, with its headers, to the size of 64 datagrams (journal/assumptions.md).
 constexpr std::size_t kMaxBatchDatagrams = 63;
 constexpr std::size_t kMaxPendingBatches = 64;
+/// Copying a shorter batch takes less time than a second system call.
+constexpr std::size_t kMinStagedBytes = 16 << 10;
 
 template <std::size_t Size>
 struct alignas(cmsghdr) ControlBuffer {
@@ -20,9 +23,19 @@ bool set_option(int descriptor, int level, int name, int value) {
   return setsockopt(descriptor, level, name, &value, sizeof(value)) == 0;
 }
 
+FileDescriptor create_socket(int family) {
+  FileDescriptor descriptor(socket(family, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+  if (descriptor && family == AF_INET6) set_option(descriptor.get(), IPPROTO_IPV6, IPV6_V6ONLY, 0);
+  return descriptor;
+}
+
+void set_buffer_size(int descriptor, int privileged_option, int option, int size) {
+  if (!set_option(descriptor, SOL_SOCKET, privileged_option, size)) set_option(descriptor, SOL_SOCKET, option, size);
+}
+
 void set_buffer_sizes(int descriptor, int size) {
-  if (!set_option(descriptor, SOL_SOCKET, SO_SNDBUFFORCE, size)) set_option(descriptor, SOL_SOCKET, SO_SNDBUF, size);
-  if (!set_option(descriptor, SOL_SOCKET, SO_RCVBUFFORCE, size)) set_option(descriptor, SOL_SOCKET, SO_RCVBUF, size);
+  set_buffer_size(descriptor, SO_SNDBUFFORCE, SO_SNDBUF, size);
+  set_buffer_size(descriptor, SO_RCVBUFFORCE, SO_RCVBUF, size);
   int doubled_size = 0;  // The kernel doubles the value, to allow for its own bookkeeping.
   socklen_t length = sizeof(doubled_size);
   getsockopt(descriptor, SOL_SOCKET, SO_RCVBUF, &doubled_size, &length);
@@ -83,13 +96,28 @@ void request_local_addresses_if_wildcard(int descriptor, const SocketAddress& ad
     set_option(descriptor, IPPROTO_IPV6, IPV6_RECVPKTINFO, 1);
 }
 
+/// Returns another socket with the address of `listener`, to which the kernel delivers no datagram. The listener was
+/// bound without SO_REUSEPORT, so a second node with its address still fails to start.
+FileDescriptor open_staging_socket(int listener) {
+  SocketAddress address;
+  socklen_t length = sizeof(address.storage);
+  if (getsockname(listener, reinterpret_cast<sockaddr*>(&address.storage), &length) != 0) return {};
+  FileDescriptor descriptor = create_socket(address.get_family());
+  sock_filter select_first_socket = BPF_STMT(BPF_RET | BPF_K, 0);
+  const sock_fprog program{1, &select_first_socket};
+  const bool is_open = descriptor && set_option(listener, SOL_SOCKET, SO_REUSEPORT, 1) &&
+                       set_option(descriptor.get(), SOL_SOCKET, SO_REUSEPORT, 1) &&
+                       bind(descriptor.get(), address.data(), address.size()) == 0 &&
+                       setsockopt(listener, SOL_SOCKET, SO_ATTACH_REUSEPORT_CBPF, &program, sizeof(program)) == 0;
+  return is_open ? std::move(descriptor) : FileDescriptor();
+}
+
 }  // namespace
 
 Result<UdpSocket> UdpSocket::open(const SocketAddress& address, const UdpSettings& settings,
                                   NetworkCounters& counters) {
-  FileDescriptor descriptor(socket(address.get_family(), SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+  FileDescriptor descriptor = create_socket(address.get_family());
   if (!descriptor) return make_errno_error(ErrorCode::Io, "cannot create a UDP socket for {}", to_string(address));
-  if (address.get_family() == AF_INET6) set_option(descriptor.get(), IPPROTO_IPV6, IPV6_V6ONLY, 0);
   if (bind(descriptor.get(), address.data(), address.size()) != 0) {
     return make_errno_error(ErrorCode::Io, "cannot listen on UDP address {}", to_string(address));
   }
@@ -97,12 +125,13 @@ Result<UdpSocket> UdpSocket::open(const SocketAddress& address, const UdpSetting
   set_buffer_sizes(descriptor.get(), settings.buffer_bytes);
   if (settings.use_offload) set_option(descriptor.get(), SOL_UDP, UDP_GRO, 1);
   const bool has_segmentation = settings.use_offload && set_option(descriptor.get(), SOL_UDP, UDP_SEGMENT, 0);
-  return UdpSocket(std::move(descriptor), has_segmentation, counters);
+  return UdpSocket(std::move(descriptor), has_segmentation, settings.buffer_bytes, counters);
 }
 
-UdpSocket::UdpSocket(FileDescriptor descriptor, bool supports_segmentation, NetworkCounters& counters)
+UdpSocket::UdpSocket(FileDescriptor descriptor, bool supports_segmentation, int buffer_bytes, NetworkCounters& counters)
     : descriptor_(std::move(descriptor)),
-      has_segmentation_(std::make_unique<std::atomic<bool>>(supports_segmentation)),
+      shared_(new SharedState{supports_segmentation}),
+      buffer_bytes_(buffer_bytes),
       counters_(&counters) {}
 
 void UdpSocket::enable_timestamps() { set_option(descriptor_.get(), SOL_SOCKET, SO_TIMESTAMPNS, 1); }
@@ -166,11 +195,70 @@ MutableByteView UdpSocket::append_packed_bytes(const SocketAddress& destination,
   return send_buffer_.append_datagram(destination, size, {}, /*may_segment=*/false);
 }
 
+msghdr SendBuffer::make_message(Batch& batch, iovec* pieces, ControlMessages& control) {
+  control = {};
+  msghdr header{.msg_name = &batch.destination.storage,
+                .msg_namelen = batch.destination.size(),
+                .msg_iov = pieces + batch.first_piece_index,
+                .msg_iovlen = batch.piece_count,
+                .msg_control = &control};
+  if (batch.datagram_count > 1)
+    append_control_message(header, SOL_UDP, UDP_SEGMENT, static_cast<std::uint16_t>(batch.datagram_bytes));
+  if (batch.source != LocalAddress{}) set_source_address(header, batch.destination.get_family(), batch.source);
+  return header;
+}
+
+// With MSG_MORE, a socket holds one batch until its next send call.
+void UdpSocket::stage_datagrams(SendBuffer& buffer) {
+  for (SendBuffer::Batch& batch : buffer.batches_) {
+    if (batch.total_bytes < kMinStagedBytes) continue;
+    FileDescriptor descriptor = take_staging_socket();
+    if (!descriptor) return;
+    SendBuffer::ControlMessages control;
+    const msghdr header = SendBuffer::make_message(batch, buffer.pieces_.data(), control);
+    if (sendmsg(descriptor.get(), &header, MSG_MORE) > 0) {
+      batch.staging_socket = std::move(descriptor);
+    } else {
+      return_staging_socket(std::move(descriptor));
+    }
+  }
+}
+
+FileDescriptor UdpSocket::take_staging_socket() {
+  const std::scoped_lock lock(shared_->mutex);
+  FileDescriptor descriptor;
+  if (!shared_->free_staging_sockets.empty()) {
+    descriptor = std::move(shared_->free_staging_sockets.back());
+    shared_->free_staging_sockets.pop_back();
+  } else if (shared_->can_open_staging_socket) {
+    descriptor = open_staging_socket(descriptor_.get());
+    shared_->can_open_staging_socket = static_cast<bool>(descriptor);
+    if (descriptor) set_buffer_size(descriptor.get(), SO_SNDBUFFORCE, SO_SNDBUF, buffer_bytes_);
+  }
+  return descriptor;
+}
+
+void UdpSocket::return_staging_socket(FileDescriptor descriptor) {
+  const std::scoped_lock lock(shared_->mutex);
+  shared_->free_staging_sockets.push_back(std::move(descriptor));
+}
+
+/// Returns false if the kernel has discarded the batch.
+bool UdpSocket::send_staged_batch(SendBuffer::Batch& batch) {
+  const bool is_sent = send(batch.staging_socket.get(), nullptr, 0, 0) == 0;
+  return_staging_socket(std::move(batch.staging_socket));
+  return is_sent;
+}
+
 SendResult UdpSocket::send_datagrams(SendBuffer& buffer) {
   SendResult result{.batch_count = buffer.batches_.size()};
-  for (std::size_t index = 0; index < result.batch_count; index += kMaxPendingBatches) {
-    result.failed_datagram_count += send_batches(
-        {&buffer.batches_[index], std::min(kMaxPendingBatches, result.batch_count - index)}, buffer.pieces_.data());
+  for (std::span<SendBuffer::Batch> batches = buffer.batches_; !batches.empty();) {
+    std::size_t count = 1;
+    if (!batches.front().staging_socket || !send_staged_batch(batches.front())) {
+      while (count < std::min(kMaxPendingBatches, batches.size()) && !batches[count].staging_socket) ++count;
+      result.failed_datagram_count += send_batches(batches.first(count), buffer.pieces_.data());
+    }
+    batches = batches.subspan(count);
   }
   buffer.batches_.clear();
   buffer.pieces_.clear();
@@ -180,22 +268,10 @@ SendResult UdpSocket::send_datagrams(SendBuffer& buffer) {
 
 std::size_t UdpSocket::send_batches(std::span<SendBuffer::Batch> batches, iovec* pieces) {
   std::array<mmsghdr, kMaxPendingBatches> messages;
-  std::array<ControlBuffer<CMSG_SPACE(sizeof(std::uint16_t)) + CMSG_SPACE(sizeof(in6_pktinfo))>, kMaxPendingBatches>
-      controls;
+  std::array<SendBuffer::ControlMessages, kMaxPendingBatches> controls;
   const std::size_t count = batches.size();
-  for (std::size_t index = 0; index < count; ++index) {
-    SendBuffer::Batch& batch = batches[index];
-    msghdr& header = messages[index].msg_hdr;
-    header = {.msg_name = &batch.destination.storage,
-              .msg_namelen = batch.destination.size(),
-              .msg_iov = pieces + batch.first_piece_index,
-              .msg_iovlen = batch.piece_count};
-    controls[index] = {};
-    header.msg_control = &controls[index];
-    if (batch.datagram_count > 1)
-      append_control_message(header, SOL_UDP, UDP_SEGMENT, static_cast<std::uint16_t>(batch.datagram_bytes));
-    if (batch.source != LocalAddress{}) set_source_address(header, batch.destination.get_family(), batch.source);
-  }
+  for (std::size_t index = 0; index < count; ++index)
+    messages[index].msg_hdr = SendBuffer::make_message(batches[index], pieces, controls[index]);
   std::size_t failed_count = 0;
   for (std::size_t index = 0; index < count;) {
     const int sent_count = sendmmsg(descriptor_.get(), &messages[index], static_cast<unsigned>(count - index), 0);
@@ -220,7 +296,7 @@ std::size_t UdpSocket::handle_send_error(const SendBuffer::Batch& batch, const i
         failed_count -= 1 - send_batches({&datagram, 1}, &bytes);
       }
     }
-    if (failed_count == 0) *has_segmentation_ = false;
+    if (failed_count == 0) shared_->has_segmentation = false;
   }
   log_event(LogLevel::Warning, failed_count == 0 ? "udp_segmentation_disabled" : "udp_send_failed",
             {{"peer", to_string(batch.destination)}, {"error", std::generic_category().message(error_number)}});

@@ -6,6 +6,7 @@
 #include <array>
 #include <atomic>
 #include <memory>
+#include <mutex>
 #include <vector>
 
 #include "api/common/driver_statistics.hpp"
@@ -18,7 +19,7 @@ namespace crossflow {
 struct UdpSettings {
   int buffer_bytes = 16 << 20;
   bool use_offload = true;
-  /// For ciphers, mixtures and socket calls, the node's thread included. The default is one for each core, up to four.
+  /// The lanes, which include the node's thread. The default is one for each core, up to four.
   std::optional<std::size_t> thread_count;
   /// Further threads waste CPU time, so they run only to keep the node's busy time at this fraction
   /// (journal/relay-shards.md). 0 runs them for every long burst.
@@ -84,8 +85,15 @@ class SendBuffer {
     std::size_t total_bytes;
     std::size_t datagram_bytes;
     std::size_t datagram_count;
+    FileDescriptor staging_socket;  ///< Set if the kernel already holds a copy.
   };
 
+  /// Holds UDP_SEGMENT and a source address.
+  struct alignas(cmsghdr) ControlMessages {
+    char bytes[CMSG_SPACE(sizeof(std::uint16_t)) + CMSG_SPACE(sizeof(in6_pktinfo))];
+  };
+
+  static msghdr make_message(Batch& batch, iovec* pieces, ControlMessages& control);
   [[nodiscard]] bool can_start_batch() const;
   [[nodiscard]] bool can_extend_batch(const SocketAddress& destination, std::size_t size,
                                       const LocalAddress& source) const;
@@ -123,22 +131,36 @@ class UdpSocket {
 
   // Any thread may call the rest.
 
+  /// Copies the long batches of `buffer` into the kernel without sending them, so that send_datagrams() is short.
+  void stage_datagrams(SendBuffer& buffer);
   /// Empties `buffer`. Datagrams that the kernel refuses are dropped.
   SendResult send_datagrams(SendBuffer& buffer);
-  [[nodiscard]] bool has_segmentation() const { return *has_segmentation_; }
+  [[nodiscard]] bool has_segmentation() const { return shared_->has_segmentation; }
 
   /// Makes one system call, and returns the slots that it filled. If those are all slots, more may be pending.
   /// `slots` is all or part of a ReceiveSlots.
   std::span<ReceivedBatch> receive_batches(std::span<ReceivedBatch> slots);
 
  private:
-  UdpSocket(FileDescriptor descriptor, bool supports_segmentation, NetworkCounters& counters);
+  /// What several threads change.
+  struct SharedState {
+    std::atomic<bool> has_segmentation;
+    std::mutex mutex;  // Guards the rest.
+    std::vector<FileDescriptor> free_staging_sockets;
+    bool can_open_staging_socket = true;
+  };
+
+  UdpSocket(FileDescriptor descriptor, bool supports_segmentation, int buffer_bytes, NetworkCounters& counters);
+  FileDescriptor take_staging_socket();
+  void return_staging_socket(FileDescriptor descriptor);
+  bool send_staged_batch(SendBuffer::Batch& batch);
   /// These two return the number of failed datagrams.
   std::size_t send_batches(std::span<SendBuffer::Batch> batches, iovec* pieces);
   std::size_t handle_send_error(const SendBuffer::Batch& batch, const iovec* pieces, int error_number);
 
   FileDescriptor descriptor_;
-  std::unique_ptr<std::atomic<bool>> has_segmentation_;  // A pointer, so that the socket is movable.
+  std::unique_ptr<SharedState> shared_;  // A pointer, so that the socket is movable.
+  int buffer_bytes_;
   NetworkCounters* counters_;
   SendBuffer send_buffer_;
 };

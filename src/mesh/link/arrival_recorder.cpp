@@ -47,6 +47,28 @@ void ArrivalRecorder::record_arrival(std::uint64_t number, bool is_back_to_back,
   add_pair(current, *next, after_next != nullptr && after_next->is_paired);
 }
 
+void ArrivalRecorder::extend_arrival(std::uint64_t offset_mask) {
+  const Arrival first = get_slot(highest_number_);
+  const std::uint64_t paired_mask = offset_mask & offset_mask << 1;
+  const int packet_count = std::popcount(offset_mask) - 1;
+  const int new_pair_count = std::popcount(paired_mask);
+  received_count_ += packet_count;
+  gap_count_ += packet_count - new_pair_count;
+  measurement_.pair_count += new_pair_count;
+  measurement_.run_count += std::popcount(paired_mask & ~((paired_mask | std::uint64_t{first.is_paired}) << 1));
+  const std::uint64_t end_pair_count = pair_count_ + new_pair_count;
+  while (pair_count_ < end_pair_count && jitter_variance_ >= 1) add_jitter_sample(0);
+  pair_count_ = end_pair_count;
+
+  const std::uint64_t end_offset = std::bit_width(offset_mask);
+  highest_full_size_number_ = highest_number_ = first.number + end_offset - 1;
+  for (auto offset = std::max<std::uint64_t>(subtract_saturating(end_offset, history_.size()), 1); offset < end_offset;
+       ++offset) {
+    if ((offset_mask >> offset & 1) == 0) continue;
+    get_slot(first.number + offset) = {first.number + offset, first.time, true, (paired_mask >> offset & 1) != 0};
+  }
+}
+
 ArrivalRecorder::Arrival* ArrivalRecorder::find_arrival(std::uint64_t number) {
   Arrival& slot = get_slot(number);
   return number != 0 && slot.number == number ? &slot : nullptr;
@@ -64,11 +86,15 @@ void ArrivalRecorder::grow_history(std::uint64_t depth) {
 
 void ArrivalRecorder::add_pair(const Arrival& first, Arrival& second, bool precedes_pair) {
   second.is_paired = true;
-  ++pair_count_;
   const auto nanoseconds = static_cast<double>((second.time - first.time).count());
   measurement_.pair_count += 1;
   measurement_.run_count += 1 - int{first.is_paired} - int{precedes_pair};
   measurement_.nanoseconds += nanoseconds;
+  add_jitter_sample(nanoseconds);
+}
+
+void ArrivalRecorder::add_jitter_sample(double nanoseconds) {
+  ++pair_count_;
   // The difference of two arrivals has twice the variance, and is negative half of the time.
   if (nanoseconds >= 0 && jitter_variance_ < 1) return;
   const double square = nanoseconds < 0 ? nanoseconds * nanoseconds : 0;

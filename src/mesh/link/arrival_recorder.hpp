@@ -19,6 +19,9 @@ class ArrivalRecorder {
  public:
   /// Call once for each distinct, authentic packet.
   void record_arrival(std::uint64_t number, bool is_back_to_back, bool is_full_size, TimePoint arrival);
+  /// Records the packets that arrived together with the highest one, and were sent back to back after it with the full
+  /// size. Bit i of the odd `offset_mask` stands for the number that exceeds that packet's by i.
+  void extend_arrival(std::uint64_t offset_mask);
   /// The peer repairs every packet that is missing below the reported one. On a path that reorders, the report
   /// therefore ends before a packet that may still arrive.
   void fill_feedback(Feedback& feedback, TimePoint now);
@@ -47,6 +50,7 @@ class ArrivalRecorder {
   Arrival* find_arrival(std::uint64_t number);
   void grow_history(std::uint64_t depth);
   void add_pair(const Arrival& first, Arrival& second, bool precedes_pair);
+  void add_jitter_sample(double nanoseconds);
   void report_pairs();
   std::uint64_t select_reported_number(TimePoint now);
 

@@ -30,8 +30,13 @@ CoefficientRow expand_coefficients(const DataHeader& header, std::uint64_t hando
 HandoffReceiver::HandoffReceiver(const LinkSettings& settings, LinkObserver& observer, LinkCounters& counters)
     : observer_(observer), counters_(counters), port_(settings.port) {}
 
-bool HandoffReceiver::handle_packet(const DataHeader& header, Symbol symbol, TimePoint now) {
-  ++counters_.received_data_packets;
+bool HandoffReceiver::handle_run(const IncomingRun& run, std::span<Symbol> symbols, TimePoint now) {
+  counters_.received_data_packets += symbols.size();
+  return handle_packets(run, symbols, now);
+}
+
+bool HandoffReceiver::handle_packets(const IncomingRun& run, std::span<Symbol> symbols, TimePoint now) {
+  const DataHeader& header = run.header;
   const std::uint64_t id = expand_handoff_id(header.handoff_id, first_id_);
   const bool interrupts_round = open_round_id_ && *open_round_id_ != id;
   const bool ends_round = interrupts_round || header.is_round_end;
@@ -41,7 +46,7 @@ bool HandoffReceiver::handle_packet(const DataHeader& header, Symbol symbol, Tim
   if (header.report_request == ReportRequest::None) {
     if (reserve_credit(1)) {
       ++unrepaired_symbols_;
-      accept_symbol(header, std::move(symbol), now);
+      accept_symbols(run, symbols, now);
     } else {
       ++counters_.rejected_packets;
     }
@@ -50,25 +55,33 @@ bool HandoffReceiver::handle_packet(const DataHeader& header, Symbol symbol, Tim
 
   Handoff* handoff = id < first_id_ ? nullptr : find_or_open_handoff(id, header);
   if (id < first_id_ || (handoff != nullptr && handoff->is_complete)) {
-    ++counters_.non_innovative_packets;
+    counters_.non_innovative_packets += symbols.size();
     has_diverged_ |= !header.is_partial && contradicts_completed_handoff(id, header.get_handoff_size());
     open_round_id_.reset();  // The completion has already caused feedback.
     return interrupts_round;
   }
   if (handoff == nullptr) {
-    ++counters_.rejected_packets;
+    counters_.rejected_packets += symbols.size();
     has_diverged_ = true;
     return ends_round;
   }
 
   Decoder& decoder = *handoff->decoder;
-  if (!(header.is_mixed ? decoder.add_mixture(expand_coefficients(header, handoff->row_mask))
-                        : decoder.add_original(header.coding_index))) {
+  if (symbols.size() > 1) {
+    if (!decoder.add_originals(run.offset_mask << header.coding_index)) {
+      bool needs_feedback = interrupts_round;
+      run.visit_packets(symbols, [&](const IncomingRun& packet, std::span<Symbol> symbol) {
+        needs_feedback |= handle_packets(packet, symbol, now);
+      });
+      return needs_feedback;
+    }
+  } else if (!(header.is_mixed ? decoder.add_mixture(expand_coefficients(header, handoff->row_mask))
+                               : decoder.add_original(header.coding_index))) {
     ++counters_.non_innovative_packets;
     return ends_round;
   }
   handoff->has_new_mask |= !header.is_mixed;
-  accept_symbol(header, std::move(symbol), now);
+  accept_symbols(run, symbols, now);
   if (!decoder.is_complete()) return ends_round;
   open_round_id_.reset();
   complete_handoff(*handoff);
@@ -127,14 +140,17 @@ bool HandoffReceiver::can_join_batch(const DataHeader& header, std::uint64_t row
     return false;
   }
   // A batch holds its rows in ascending order, so a reordered packet starts a new one.
-  if (!header.has_mixture()) return row_mask > held.row_mask;
+  if (!header.has_mixture()) return (row_mask & ~(row_mask - 1)) > held.row_mask;
   const MixtureList& mixtures = batch_.mixtures;
   return row_mask == held.row_mask && mixtures.basis_seed == header.mixture.basis_seed &&
          mixtures.count < mixtures.vectors.size();
 }
 
-void HandoffReceiver::accept_symbol(const DataHeader& header, Symbol symbol, TimePoint now) {
-  const std::uint64_t row_mask = header.get_symbol_rows();
+void HandoffReceiver::accept_symbols(const IncomingRun& run, std::span<Symbol> symbols, TimePoint now) {
+  const DataHeader& header = run.header;
+  const std::uint64_t row_mask = header.has_mixture()
+                                     ? header.batch.row_mask
+                                     : select_rows(header.batch.row_mask, run.offset_mask << header.coding_index);
   if (batch_.symbols.empty() || !can_join_batch(header, row_mask)) {
     deliver_received_rows(now);
     batch_.header = header.batch;
@@ -142,14 +158,14 @@ void HandoffReceiver::accept_symbol(const DataHeader& header, Symbol symbol, Tim
     batch_.symbols.reserve(header.has_mixture() ? kBasisSize : header.get_handoff_size() - header.coding_index);
   }
   batch_.header.row_mask |= row_mask;
-  batch_.symbols.push_back(std::move(symbol));
+  batch_.symbols.insert(batch_.symbols.end(), std::move_iterator(symbols.begin()), std::move_iterator(symbols.end()));
   if (header.has_mixture()) {
     batch_.mixtures.basis_seed = header.mixture.basis_seed;
     batch_.mixtures.vectors[batch_.mixtures.count++] = header.mixture.vector;
     ++counters_.received_mixtures;
   }
-  CROSSFLOW_CHECK(awaited_symbols_ > 0);
-  --awaited_symbols_;
+  CROSSFLOW_CHECK(awaited_symbols_ >= symbols.size());
+  awaited_symbols_ -= symbols.size();
 }
 
 void HandoffReceiver::deliver_received_rows(TimePoint now) {

@@ -1,12 +1,11 @@
 // Passes on each symbol that raises the rank of its handoff, and accounts for the credit of one session.
 #pragma once
 
-#include <deque>
-
 #include "base/coding/decoder.hpp"
 #include "base/wire/control_packet.hpp"
-#include "base/wire/packet.hpp"
+#include "mesh/link/handoff_queue.hpp"
 #include "mesh/link/link_types.hpp"
+#include "mesh/link/packet_offload.hpp"
 
 namespace crossflow {
 
@@ -15,8 +14,8 @@ class HandoffReceiver {
  public:
   HandoffReceiver(const LinkSettings& settings, LinkObserver& observer, LinkCounters& counters);
 
-  /// Returns true if a round has ended, so that the sender needs feedback.
-  bool handle_packet(const DataHeader& header, Symbol symbol, TimePoint now);
+  /// Takes the run's `symbols`. Returns true if a round has ended, so that the sender needs feedback.
+  bool handle_run(const IncomingRun& run, std::span<Symbol> symbols, TimePoint now);
   /// Delivers the symbols that have arrived. Call it when no further packet is pending, and at the end of the session.
   void deliver_received_rows(TimePoint now);
   /// Sets the credit and handoff fields of `feedback`, which then refers to `report_buffer`. The reports start after
@@ -41,12 +40,13 @@ class HandoffReceiver {
     bool has_new_mask = false;  // An original has arrived since the last report.
   };
 
+  bool handle_packets(const IncomingRun& run, std::span<Symbol> symbols, TimePoint now);
   [[nodiscard]] bool contradicts_completed_handoff(std::uint64_t id, std::size_t symbol_count) const;
   Handoff* find_or_open_handoff(std::uint64_t id, const DataHeader& header);
   void complete_handoff(Handoff& handoff);
   bool reserve_credit(std::size_t symbol_count);
   [[nodiscard]] bool can_join_batch(const DataHeader& header, std::uint64_t row_mask) const;
-  void accept_symbol(const DataHeader& header, Symbol symbol, TimePoint now);
+  void accept_symbols(const IncomingRun& run, std::span<Symbol> symbols, TimePoint now);
   void check_conservation() const;
 
   LinkObserver& observer_;
@@ -57,7 +57,7 @@ class HandoffReceiver {
   std::optional<std::uint64_t> open_round_id_;  // The handoff of the last packet, unless that packet ended a round.
   bool needs_masks_ = false;                    // The sender retransmits symbols, so a rank does not suffice.
   bool has_diverged_ = false;
-  std::deque<Handoff> handoffs_;
+  HandoffQueue<Handoff> handoffs_;
   /// Of the last handoffs before first_id_, by ID modulo the size.
   std::array<std::uint8_t, 32> recent_symbol_counts_{};
   SymbolBatch batch_;  // Accepted, and not yet delivered.

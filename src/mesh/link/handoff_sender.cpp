@@ -9,10 +9,6 @@
 namespace crossflow {
 namespace {
 
-[[gnu::always_inline]] inline void prefetch_row(const SymbolBatch& batch, std::size_t index) {
-  if (index < batch.symbols.size()) batch.symbols[index].prefetch_block();
-}
-
 [[gnu::always_inline]] inline void prefetch_row_addresses(const SymbolBatch& batch) {
   prefetch_bytes(reinterpret_cast<const std::uint8_t*>(batch.symbols.data()), std::span(batch.symbols).size_bytes());
 }
@@ -198,17 +194,22 @@ void HandoffSender::send_round_packets(Handoff& handoff, std::size_t packet_coun
   header.batch_mixture_count = batch.mixtures.count;
   header.batch.row_mask = handoff.row_mask;
   header.is_mixed = header.is_partial = false;
-  for (; packet_count > 0 && handoff.queued_mask != 0; --packet_count) {
+  while (packet_count > 0 && handoff.queued_mask != 0) {
     const auto index = static_cast<std::uint8_t>(std::countr_zero(handoff.queued_mask));
-    handoff.queued_mask &= handoff.queued_mask - 1;
-    const std::size_t held_index = count_lower_bits(handoff.held_mask, index);
-    if (burst.offload == nullptr) {
-      for (std::size_t ahead = held_index == 0 ? 0 : kPrefetchDistance; ahead <= kPrefetchDistance; ++ahead)
-        prefetch_row(batch, held_index + ahead);
-    }
     header.coding_index = index;
-    if (batch.has_mixtures()) header.mixture = {batch.mixtures.basis_seed, batch.mixtures.vectors[index]};
-    send_symbol(handoff, {&batch.symbols[held_index], 1}, burst);
+    std::size_t count = std::min<std::size_t>(packet_count, std::countr_one(handoff.queued_mask >> index));
+    if (batch.has_mixtures()) {
+      header.mixture = {batch.mixtures.basis_seed, batch.mixtures.vectors[index]};
+      count = 1;
+    } else if (header.batch.padding_bytes > 0) {
+      // The padded row has a shorter datagram, so it is a run of its own.
+      const int padded_row = header.batch.block.generation_size - 1;
+      const std::size_t padded_index = count_lower_bits(handoff.row_mask, padded_row);
+      if (padded_index >= index) count = std::clamp<std::size_t>(padded_index - index, 1, count);
+    }
+    handoff.queued_mask &= ~(make_low_mask(count) << index);
+    packet_count -= count;
+    send_run(handoff, std::span(batch.symbols).subspan(count_lower_bits(handoff.held_mask, index), count), burst);
   }
   header.is_mixed = true;
   header.is_partial = batch.header.row_mask != handoff.row_mask;
@@ -237,45 +238,37 @@ void HandoffSender::send_mixtures(Handoff& handoff, std::size_t packet_count, Bu
   for (std::size_t index = 0; index < packet_count; ++index) {
     header.coding_index = handoff.next_mixture_index++;
     header.mixture = make_mixture_name(handoff.batch, header, coefficients[index]);
-    send_symbol(handoff, mixtures.empty() ? inputs : mixtures.subspan(index, 1), burst);
+    send_run(handoff, mixtures.empty() ? inputs : mixtures.subspan(index, 1), burst);
   }
 }
 
-/// `inputs` is the symbol, or the symbols of a mixture that burst.offload computes.
-void HandoffSender::send_symbol(Handoff& handoff, std::span<const Symbol> inputs, Burst& burst) {
-  ++counters_.sent_data_packets;
-  if (handoff.queued_packets <= handoff.proactive_packets) {
-    ++counters_.sent_proactive_packets;
-  } else if (handoff.is_repairing) {
-    ++counters_.sent_repair_packets;
-  }
-  --queued_packets_;
+/// `inputs` has the symbol of each packet, or the symbols of one mixture that burst.offload computes.
+void HandoffSender::send_run(Handoff& handoff, std::span<const Symbol> inputs, Burst& burst) {
   DataHeader& header = burst.header;
-  header.is_round_end = --handoff.queued_packets == 0;
   const std::size_t sent_bytes = symbol_bytes_ - header.get_padding_bytes();
+  OutgoingRun run{.inputs = inputs,
+                  .datagram_bytes = static_cast<std::uint16_t>(kFramingBytes + sent_bytes),
+                  .needs_mixing = header.is_mixed && burst.offload != nullptr,
+                  .is_ciphertext = header.batch.is_ciphertext};
+  const std::size_t count = run.get_packet_count();
+  counters_.sent_data_packets += count;
+  if (handoff.queued_packets <= handoff.proactive_packets) {
+    counters_.sent_proactive_packets += count;
+  } else if (handoff.is_repairing) {
+    counters_.sent_repair_packets += count;
+  }
+  queued_packets_ -= count;
+  handoff.queued_packets -= count;
+  header.is_round_end = handoff.queued_packets == 0;
   // The peer derives the link rate from the gap before such a packet, and assumes the full size.
   header.is_back_to_back = burst.byte_count > 0 && sent_bytes == symbol_bytes_;
-
+  encode_data_header(header, burst.now, run.header.data());
   if (burst.offload != nullptr) {
-    DeferredPacket packet{.inputs = inputs,
-                          .datagram_bytes = static_cast<std::uint16_t>(kFramingBytes + sent_bytes),
-                          .is_mixed = header.is_mixed,
-                          .is_ciphertext = header.batch.is_ciphertext};
-    encode_data_header(header, burst.now, packet.header.data());
-    handoff.ticket = sealer_.defer_packet(packet, *burst.offload);
+    handoff.ticket = sealer_.defer_run(run, *burst.offload);
   } else {
-    static_assert(kDataHeaderBytes <= Symbol::kHeadroomBytes);
-    std::uint8_t* plaintext = inputs.front().data() - kDataHeaderBytes;
-    encode_data_header(header, burst.now, plaintext);
-    if (header.batch.is_ciphertext) {
-      sealer_.send_ciphertext_packet({plaintext, kDataHeaderBytes}, inputs.front().get_bytes().first(sent_bytes),
-                                     burst.sink);
-    } else {
-      sealer_.send_packet(PacketType::Data, {plaintext, kDataHeaderBytes + std::min(stored_bytes_, sent_bytes)},
-                          kFramingBytes + sent_bytes, burst.sink);
-    }
+    sealer_.send_run(run, burst.sink);
   }
-  burst.byte_count += kFramingBytes + sent_bytes;
+  burst.byte_count += count * run.datagram_bytes;
   handoff.last_packet_number = sealer_.get_last_number();
 }
 

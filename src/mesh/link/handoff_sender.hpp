@@ -8,6 +8,7 @@
 #include "base/coding/recoder.hpp"
 #include "base/wire/control_packet.hpp"
 #include "base/wire/handoff_report.hpp"
+#include "mesh/link/handoff_queue.hpp"
 #include "mesh/link/packet_sealer.hpp"
 #include "mesh/link/repair_scheme.hpp"
 
@@ -77,7 +78,7 @@ class HandoffSender {
   void remove_confirmed_handoffs();
   void send_round_packets(Handoff& handoff, std::size_t packet_count, Burst& burst);
   void send_mixtures(Handoff& handoff, std::size_t packet_count, Burst& burst);
-  void send_symbol(Handoff& handoff, std::span<const Symbol> inputs, Burst& burst);
+  void send_run(Handoff& handoff, std::span<const Symbol> inputs, Burst& burst);
 
   PacketSealer& sealer_;
   LinkCounters& counters_;
@@ -96,7 +97,7 @@ class HandoffSender {
   std::size_t added_symbols_ = 0;
   std::size_t settled_symbols_ = 0;  // Released by the peer, or lost without repair.
   std::size_t peer_limit_ = 0;
-  std::deque<Handoff> handoffs_;
+  HandoffQueue<Handoff> handoffs_;
   std::array<std::deque<std::uint64_t>, kQueueCount> send_queues_;  // Handoff IDs.
   MixtureBuffers mixture_buffers_;
   PacketOffload* offload_ = nullptr;  // Set once a packet has been deferred.

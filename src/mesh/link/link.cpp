@@ -159,10 +159,10 @@ ReceiveKey Link::get_receive_key() const {
 
 void Link::handle_decrypted_packets(const DecryptedPackets& decrypted, TimePoint now) {
   LinkCounters& counters = state_->counters;
-  counters.received_packets += decrypted.packets.size();
+  counters.received_packets += decrypted.symbols.size();
   counters.received_bytes += decrypted.datagram_bytes;
   const std::size_t accepted_count = state_->session ? state_->session->handle_decrypted_packets(decrypted, now) : 0;
-  counters.rejected_packets += decrypted.packets.size() - accepted_count;
+  counters.rejected_packets += decrypted.symbols.size() - accepted_count;
 }
 
 void Link::handle_datagram(ByteView datagram, TimePoint arrival, TimePoint now) {

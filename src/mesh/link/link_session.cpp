@@ -114,33 +114,46 @@ void LinkSession::set_standby(bool is_standby, TimePoint now) {
 }
 
 bool LinkSession::handle_data_packet(ByteView datagram, TimePoint arrival, TimePoint now) {
-  std::optional<DataPacket> packet = opener_.open_data_packet(datagram, settings_.symbol_format, arrival);
-  return packet && accept_data_packet(*packet, arrival, now);
+  auto* packet = opener_.decrypt_data_packet(datagram, settings_.symbol_format, arrival);
+  return packet != nullptr && accept_run(packet->runs.front(), packet->symbols, arrival, now) > 0;
 }
 
 std::size_t LinkSession::handle_decrypted_packets(const DecryptedPackets& decrypted, TimePoint now) {
+  if (&decrypted.key != opener_.get_current_key().get()) return 0;
   std::size_t accepted_count = 0;
-  for (DataPacket& packet : decrypted.packets) {
-    if (opener_.accept_number(decrypted.key, packet.number) && accept_data_packet(packet, decrypted.arrival, now))
-      ++accepted_count;
+  std::span<Symbol> symbols = decrypted.symbols;
+  for (const IncomingRun& run : decrypted.runs) {
+    accepted_count += accept_run(run, symbols.first(run.get_packet_count()), decrypted.arrival, now);
+    symbols = symbols.subspan(run.get_packet_count());
   }
   return accepted_count;
 }
 
-bool LinkSession::accept_data_packet(DataPacket& packet, TimePoint arrival, TimePoint now) {
-  if (packet.number < peer_epoch_start_number_) return false;
+/// Returns the number of accepted packets.
+std::size_t LinkSession::accept_run(const IncomingRun& run, std::span<Symbol> symbols, TimePoint arrival,
+                                    TimePoint now) {
+  const bool is_current_epoch = run.first_number >= peer_epoch_start_number_;
+  if (symbols.size() == 1) {
+    if (!opener_.accept_run(run) || !is_current_epoch) return 0;
+  } else if (!is_current_epoch || !opener_.accept_run(run)) {
+    std::size_t accepted_count = 0;
+    run.visit_packets(symbols, [&](const IncomingRun& packet, std::span<Symbol> symbol) {
+      accepted_count += accept_run(packet, symbol, arrival, now);
+    });
+    return accepted_count;
+  }
 
-  const DataHeader& header = packet.header;
-  arrivals_.record_arrival(packet.number, header.is_back_to_back, /*is_full_size=*/header.get_padding_bytes() == 0,
-                           arrival);
-  if (handoff_receiver_->handle_packet(header, std::move(packet.symbol), now)) {
+  arrivals_.record_arrival(run.first_number, run.header.is_back_to_back,
+                           /*is_full_size=*/run.header.get_padding_bytes() == 0, arrival);
+  if (symbols.size() > 1) arrivals_.extend_arrival(run.offset_mask);
+  if (handoff_receiver_->handle_run(run, symbols, now)) {
     feedback_scheduler_.request_prompt_feedback();
   } else {
     feedback_scheduler_.request_delayed_feedback(now);
   }
   status_.receiving_symbols = handoff_receiver_->get_receiving_symbols();
   wake_time_ = std::min(wake_time_, feedback_scheduler_.get_send_time());
-  return true;
+  return symbols.size();
 }
 
 void LinkSession::deliver_received_rows(TimePoint now) {
@@ -453,7 +466,7 @@ std::pair<std::size_t, TimePoint> LinkSession::seal_control_packet(const Control
                                                                    DatagramSink& sink) {
   std::array<std::uint8_t, kMaxMtu> plaintext;
   const std::size_t plaintext_bytes = encode_control_packet(packet, plaintext.data());
-  sealer_.send_packet(PacketType::Control, {plaintext.data(), plaintext_bytes}, /*min_bytes=*/0, sink);
+  sealer_.send_packet(PacketType::Control, {plaintext.data(), plaintext_bytes}, sink);
   const std::size_t packet_bytes = plaintext_bytes + kSealingOverheadBytes;
   control_pacer_.record_send(packet_bytes, now);
   const TimePoint departure = pacer_.record_send(packet_bytes, now);

@@ -55,7 +55,7 @@ class LinkSession final : public Session {
   std::size_t handle_decrypted_packets(const DecryptedPackets& decrypted, TimePoint now) override;
 
  private:
-  bool accept_data_packet(DataPacket& packet, TimePoint arrival, TimePoint now);
+  std::size_t accept_run(const IncomingRun& run, std::span<Symbol> symbols, TimePoint arrival, TimePoint now);
   void reset_handoffs(std::uint32_t epoch, TimePoint now);
   void handle_feedback(const Feedback& feedback, bool is_current_epoch, TimePoint arrival, TimePoint now);
   void update_estimates(const Feedback& feedback, TimePoint arrival, TimePoint now);

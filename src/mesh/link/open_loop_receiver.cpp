@@ -27,11 +27,11 @@ void OpenLoopReceiver::start_period(std::unique_ptr<PacketCipher> cipher, TimePo
 
 bool OpenLoopReceiver::handle_data_packet(ByteView datagram, TimePoint arrival, TimePoint now) {
   if (held_symbols_ >= receive_limit_) return false;
-  std::optional<DataPacket> packet = opener_->open_data_packet(datagram, settings_.symbol_format, arrival);
-  if (!packet) return false;
+  auto* packet = opener_->decrypt_data_packet(datagram, settings_.symbol_format, arrival);
+  if (packet == nullptr || !opener_->accept_run(packet->runs.front())) return false;
   const auto count_discarded_packets = [&] { return counters_.non_innovative_packets + counters_.rejected_packets; };
   const std::uint64_t previous_count = count_discarded_packets();
-  handoffs_->handle_packet(packet->header, std::move(packet->symbol), now);
+  handoffs_->handle_run(packet->runs.front(), packet->symbols, now);
   if (count_discarded_packets() == previous_count) ++held_symbols_;
   status_.receiving_symbols = handoffs_->get_receiving_symbols();
   return true;

@@ -9,19 +9,29 @@
 namespace crossflow {
 namespace {
 
-/// Returns the symbols of the first of `packets`, which is mixed, and of the mixtures of its handoff that follow it.
-std::span<const Symbol> mix_first_packets(std::span<const DeferredPacket> packets, MixtureBuffers& buffers) {
-  const std::span<const Symbol> inputs = packets.front().inputs;
+/// Returns the symbols of the first of `runs`, which needs mixing, and of the mixtures of its handoff that follow it.
+std::span<const Symbol> mix_first_runs(std::span<const OutgoingRun> runs, MixtureBuffers& buffers) {
+  const std::span<const Symbol> inputs = runs.front().inputs;
   std::array<CoefficientRow, kBasisSize> rows;
   std::size_t row_count = 0;
-  for (const DeferredPacket& packet : packets.first(std::min(packets.size(), rows.size()))) {
-    if (!packet.is_mixed || packet.inputs.data() != inputs.data()) break;
-    const std::optional<DataHeader> header = parse_data_header(packet.header.data(), TimePoint());
+  for (const OutgoingRun& run : runs.first(std::min(runs.size(), rows.size()))) {
+    if (!run.needs_mixing || run.inputs.data() != inputs.data()) break;
+    const std::optional<DataHeader> header = parse_data_header(run.header.data(), TimePoint());
     CROSSFLOW_CHECK(header);
     rows[row_count++] = make_handoff_coefficients(*header);
   }
   return buffers.compute_mixtures({rows.data(), row_count}, inputs);
 }
+
+/// Copies each block, because the next mixtures reuse it.
+class MixtureWriter final : public DatagramWriter {
+ public:
+  explicit MixtureWriter(DatagramWriter& inner) : inner_(inner) {}
+  MutableByteView append_datagram(std::size_t size) override { return inner_.append_datagram(size); }
+
+ private:
+  DatagramWriter& inner_;
+};
 
 void write_prefix(PacketType type, std::uint64_t number, std::uint8_t* datagram) {
   datagram[0] = encode_packet_type(type);
@@ -36,11 +46,13 @@ void seal_packet(PacketCipher& cipher, PacketType type, std::uint64_t number, By
   cipher.seal(number, datagram.first(kSealedPrefixBytes), plaintext, &datagram[kSealedPrefixBytes]);
 }
 
-// The symbol is the associated data. The nonce authenticates the prefix, which saves a partial block of GHASH.
-void write_ciphertext_framing(PacketCipher& cipher, std::uint64_t number, ByteView header, ByteView symbol,
-                              std::uint8_t* framing) {
-  write_prefix(PacketType::CiphertextData, number, framing);
-  cipher.seal(number | kSecondNonceBit, symbol, header, framing + kSealedPrefixBytes);
+OutgoingRun OutgoingRun::get_slice(std::size_t offset, std::size_t count) const {
+  if (needs_mixing) return *this;
+  OutgoingRun slice = *this;
+  slice.first_number += offset;
+  slice.inputs = inputs.subspan(offset, count);
+  slice.header = make_row_header(header, offset, has_round_end(header) && offset + count == inputs.size());
+  return slice;
 }
 
 std::span<const Symbol> MixtureBuffers::compute_mixtures(std::span<const CoefficientRow> rows,
@@ -57,32 +69,51 @@ std::span<const Symbol> MixtureBuffers::compute_mixtures(std::span<const Coeffic
   return {buffers_.data(), rows.size()};
 }
 
-void seal_deferred_packets(const NumberedKey& key, std::span<const DeferredPacket> packets, MixtureBuffers& buffers,
-                           DatagramWriter& writer) {
-  const std::unique_ptr<PacketCipher> cipher = make_packet_cipher(key.key);
-  std::span<const Symbol> symbols;  // Of the next packets.
-  for (std::size_t index = 0; index < packets.size(); ++index, symbols = symbols.subspan(1)) {
-    if (index + 4 * kPrefetchDistance < packets.size())
-      __builtin_prefetch(packets[index + 4 * kPrefetchDistance].inputs.data());
-    if (index + kPrefetchDistance < packets.size()) packets[index + kPrefetchDistance].inputs.front().prefetch_block();
-    const DeferredPacket& packet = packets[index];
-    CROSSFLOW_CHECK(key.covers_number(packet.number));
-    if (symbols.empty()) symbols = packet.is_mixed ? mix_first_packets(packets.subspan(index), buffers) : packet.inputs;
-    if (packet.is_ciphertext) {
+void seal_run(PacketCipher& cipher, const OutgoingRun& run, DatagramWriter& writer) {
+  const std::size_t count = run.inputs.size();
+  const bool is_round_end = has_round_end(run.header);
+  for (std::size_t offset = 0; offset < count; ++offset) {
+    if (offset + kPrefetchDistance < count) run.inputs[offset + kPrefetchDistance].prefetch_block();
+    const Symbol& symbol = run.inputs[offset];
+    const std::uint64_t number = run.first_number + offset;
+    const EncodedDataHeader header = make_row_header(run.header, offset, is_round_end && offset + 1 == count);
+    if (run.is_ciphertext) {
       static_assert(kFramingBytes == Symbol::kHeadroomBytes);
-      const MutableByteView datagram = symbols.front().get_block().first(packet.datagram_bytes);
-      write_ciphertext_framing(*cipher, packet.number, packet.header, datagram.subspan(kFramingBytes), datagram.data());
-      if (packet.is_mixed) {  // The next mixtures reuse its buffer.
-        std::ranges::copy(datagram, writer.append_datagram(datagram.size()).begin());
-      } else {
-        writer.append_block(datagram);
-      }
+      const MutableByteView datagram = symbol.get_block().first(run.datagram_bytes);
+      write_prefix(PacketType::CiphertextData, number, datagram.data());
+      // The symbol is the associated data. The nonce authenticates the prefix, which saves a partial block of GHASH.
+      cipher.seal(number | kSecondNonceBit, datagram.subspan(kFramingBytes), header, &datagram[kSealedPrefixBytes]);
+      writer.append_block(datagram);
+    } else {
+      // A symbol that stores nothing keeps the size of its datagram (see SymbolFormat).
+      const std::size_t stored_bytes = std::min(symbol.size(), run.datagram_bytes - kFramingBytes);
+      std::uint8_t* plaintext = symbol.data() - kDataHeaderBytes;
+      std::ranges::copy(header, plaintext);
+      seal_packet(cipher, PacketType::Data, number, {plaintext, kDataHeaderBytes + stored_bytes},
+                  writer.append_datagram(run.datagram_bytes));
+    }
+  }
+}
+
+void seal_deferred_runs(const NumberedKey& key, std::span<const OutgoingRun> runs, MixtureBuffers& buffers,
+                        DatagramWriter& writer) {
+  const std::unique_ptr<PacketCipher> cipher = make_packet_cipher(key.key);
+  MixtureWriter mixture_writer(writer);
+  std::span<const Symbol> mixtures;  // Of the next runs.
+  for (; !runs.empty(); runs = runs.subspan(1)) {
+    if (runs.size() > 2) __builtin_prefetch(runs[2].inputs.data());
+    if (runs.size() > 1) prefetch_first_symbols(runs[1].inputs);
+    OutgoingRun run = runs.front();
+    CROSSFLOW_CHECK(key.covers_number(run.first_number) &&
+                    key.covers_number(run.first_number + run.get_packet_count() - 1));
+    if (!run.needs_mixing) {
+      seal_run(*cipher, run, writer);
       continue;
     }
-    std::uint8_t* plaintext = symbols.front().data() - kDataHeaderBytes;
-    std::ranges::copy(packet.header, plaintext);
-    seal_packet(*cipher, PacketType::Data, packet.number, {plaintext, packet.datagram_bytes - kSealingOverheadBytes},
-                writer.append_datagram(packet.datagram_bytes));
+    if (mixtures.empty()) mixtures = mix_first_runs(runs, buffers);
+    run.inputs = mixtures.first(1);
+    mixtures = mixtures.subspan(1);
+    seal_run(*cipher, run, mixture_writer);
   }
 }
 
@@ -90,32 +121,63 @@ std::uint64_t read_packet_number(ByteView datagram, std::uint64_t highest_number
   return expand_packet_number(load_little_endian<std::uint32_t>(&datagram[1]), highest_number);
 }
 
-std::optional<DataPacket> DataPacketDecryptor::decrypt_packet(PacketCipher& cipher, std::uint64_t highest_number,
-                                                              ByteView datagram, const SymbolFormat& format,
-                                                              TimePoint arrival, Symbol* holder) {
-  if (datagram.size() < kFramingBytes || datagram.size() > kFramingBytes + format.get_stored_bytes())
-    return std::nullopt;
+IncomingRun IncomingRun::select_packets(std::uint64_t mask) const {
+  const int first_offset = std::countr_zero(mask);
+  IncomingRun part{first_number + first_offset, mask >> first_offset, header};
+  part.header.coding_index += first_offset;
+  part.header.is_back_to_back |= first_offset > 0;
+  part.header.is_round_end &= part.get_last_number() == get_last_number();
+  return part;
+}
+
+bool DataPacketDecryptor::decrypt_packet(PacketCipher& cipher, std::uint64_t highest_number, ByteView datagram,
+                                         const SymbolFormat& format, TimePoint arrival, Output& output,
+                                         bool may_extend_run, Symbol* holder) {
+  const std::size_t full_bytes = kFramingBytes + format.get_stored_bytes();
+  if (datagram.size() < kFramingBytes || datagram.size() > full_bytes) return false;
   const std::uint64_t number = read_packet_number(datagram, highest_number);
   const bool is_ciphertext = parse_packet_type(datagram) == PacketType::CiphertextData;
   const bool takes_holder = is_ciphertext && holder != nullptr;
   Symbol copy = takes_holder ? Symbol() : take_buffer(format.get_stored_bytes());
   Symbol& symbol = takes_holder ? *holder : copy;
-  std::array<std::uint8_t, kDataHeaderBytes> header_buffer;
-  std::uint8_t* plaintext = is_ciphertext ? header_buffer.data() : symbol.data() - kDataHeaderBytes;
+  EncodedDataHeader encoded;
   if (is_ciphertext) {
     const ByteView ciphertext = datagram.subspan(kFramingBytes);
     if (!cipher.open(number | kSecondNonceBit, ciphertext, datagram.first(kFramingBytes).subspan(kSealedPrefixBytes),
-                     plaintext))
-      return std::nullopt;
+                     encoded.data()))
+      return false;
     if (!takes_holder) std::ranges::copy(ciphertext, symbol.data());
-  } else if (!cipher.open(number, datagram.first(kSealedPrefixBytes), datagram.subspan(kSealedPrefixBytes),
-                          plaintext)) {
-    return std::nullopt;
+  } else {
+    std::uint8_t* plaintext = symbol.data() - kDataHeaderBytes;
+    if (!cipher.open(number, datagram.first(kSealedPrefixBytes), datagram.subspan(kSealedPrefixBytes), plaintext))
+      return false;
+    std::copy_n(plaintext, kDataHeaderBytes, encoded.begin());
   }
-  std::optional<DataHeader> header = parse_data_header(plaintext, arrival);
-  if (!header || !restore_padding(*header, format, datagram.size(), symbol)) return std::nullopt;
-  header->batch.is_ciphertext = is_ciphertext;
-  return DataPacket{number, *header, std::move(symbol)};
+  if (!may_extend_run || datagram.size() != full_bytes ||
+      is_ciphertext != output.runs.back().header.batch.is_ciphertext ||
+      !extend_run(output.runs.back(), number, encoded)) {
+    std::optional<DataHeader> header = parse_data_header(encoded.data(), arrival);
+    if (!header || !restore_padding(*header, format, datagram.size(), symbol)) return false;
+    header->batch.is_ciphertext = is_ciphertext;
+    output.runs.push_back({number, 1, *header});
+    first_header_ = encoded;
+    const bool is_extensible =
+        !header->has_mixture() && header->batch.padding_bytes == 0 && header->report_request != ReportRequest::None;
+    offset_limit_ = is_extensible ? header->get_handoff_size() - header->coding_index : 0;
+  }
+  output.symbols.push_back(std::move(symbol));
+  return true;
+}
+
+/// Compares `header` with the one that the run's sender would have made, which needs no further validation.
+bool DataPacketDecryptor::extend_run(IncomingRun& run, std::uint64_t number, const EncodedDataHeader& header) const {
+  const std::uint64_t offset = number - run.first_number;
+  if (offset >= offset_limit_ || run.offset_mask >> offset != 0 || run.header.is_round_end ||
+      !is_row_header(header, first_header_, offset))
+    return false;
+  run.offset_mask |= std::uint64_t{1} << offset;
+  run.header.is_round_end = has_round_end(header);
+  return true;
 }
 
 /// Allocates ahead, so that the buffer is in the cache when the cipher writes to it.

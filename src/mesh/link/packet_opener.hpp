@@ -23,23 +23,22 @@ class PacketOpener {
     return is_accepted ? std::optional(number) : std::nullopt;
   }
 
-  /// Returns nullopt if the packet is malformed, not authentic or replayed.
-  std::optional<DataPacket> open_data_packet(ByteView datagram, const SymbolFormat& format, TimePoint arrival) {
-    std::optional<DataPacket> packet =
-        decryptor_.decrypt_packet(*cipher_, replay_window_.get_highest_number(), datagram, format, arrival);
-    if (packet && !replay_window_.accept_number(packet->number)) packet.reset();
-    return packet;
+  /// Returns null if the packet is malformed or not authentic. The result has one packet, and is valid until the next
+  /// call. The caller must pass it to accept_run().
+  DataPacketDecryptor::Output* decrypt_data_packet(ByteView datagram, const SymbolFormat& format, TimePoint arrival) {
+    packet_.runs.clear();
+    packet_.symbols.clear();
+    const std::uint64_t highest_number = replay_window_.get_highest_number();
+    return decryptor_.decrypt_packet(*cipher_, highest_number, datagram, format, arrival, packet_) ? &packet_ : nullptr;
   }
 
   [[nodiscard]] const SharedKey& get_current_key() const { return cipher_->get_current_key(); }
-  /// Takes the number of a packet that was decrypted with `key`. Returns false for a replay, and unless `key` is
-  /// current.
-  bool accept_number(const NumberedKey& key, std::uint64_t number) {
-    return &key == get_current_key().get() && replay_window_.accept_number(number);
-  }
+  /// Returns false for a replay. Several packets are accepted together only if they follow all earlier ones.
+  bool accept_run(const IncomingRun& run) { return replay_window_.accept_numbers(run.first_number, run.offset_mask); }
 
  private:
   DataPacketDecryptor decryptor_;
+  DataPacketDecryptor::Output packet_;
   std::unique_ptr<PacketCipher> cipher_;
   ReplayWindow replay_window_;
 };

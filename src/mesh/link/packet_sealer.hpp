@@ -19,28 +19,30 @@ class PacketSealer {
   PacketSealer(PortIndex port, std::unique_ptr<PacketCipher> cipher, LinkCounters& counters)
       : cipher_(std::move(cipher)), counters_(counters), port_(port) {}
 
-  /// `min_bytes` keeps the size of a datagram whose symbol stores nothing (see SymbolFormat).
-  void send_packet(PacketType type, ByteView plaintext, std::size_t min_bytes, DatagramSink& sink) {
-    const std::size_t datagram_bytes = std::max(plaintext.size() + kSealingOverheadBytes, min_bytes);
-    seal_packet(*cipher_, type, assign_number(datagram_bytes), plaintext, sink.append_datagram(port_, datagram_bytes));
+  void send_packet(PacketType type, ByteView plaintext, DatagramSink& sink) {
+    const std::size_t datagram_bytes = plaintext.size() + kSealingOverheadBytes;
+    seal_packet(*cipher_, type, assign_numbers(1, datagram_bytes), plaintext,
+                sink.append_datagram(port_, datagram_bytes));
   }
 
-  void send_ciphertext_packet(ByteView header, ByteView symbol, DatagramSink& sink) {
-    const MutableByteView datagram = sink.append_datagram(port_, kFramingBytes + symbol.size());
-    write_ciphertext_framing(*cipher_, assign_number(datagram.size()), header, symbol, datagram.data());
-    std::ranges::copy(symbol, datagram.begin() + kFramingBytes);
+  /// Sets run.first_number. `run` must not need mixing.
+  void send_run(OutgoingRun& run, DatagramSink& sink) {
+    run.first_number = assign_numbers(run.inputs.size(), run.datagram_bytes);
+    prefetch_first_symbols(run.inputs);
+    PortWriter writer(sink, port_);
+    seal_run(*cipher_, run, writer);
   }
 
-  /// Returns null unless defer_packet() may take the next `packet_count` packets. It never updates the key.
+  /// Returns null unless defer_run() may take the next `packet_count` packets. It never updates the key.
   [[nodiscard]] PacketOffload* find_offload(std::size_t packet_count, DatagramSink& sink) const {
     const SharedKey& key = cipher_->get_current_key();
     return key && key->covers_number(last_number_ + packet_count) ? sink.find_offload(port_) : nullptr;
   }
 
-  /// Sets packet.number.
-  PacketOffload::Ticket defer_packet(DeferredPacket& packet, PacketOffload& offload) {
-    packet.number = assign_number(packet.datagram_bytes);
-    return offload.defer_packet(port_, cipher_->get_current_key(), packet);
+  /// Sets run.first_number.
+  PacketOffload::Ticket defer_run(OutgoingRun& run, PacketOffload& offload) {
+    run.first_number = assign_numbers(run.get_packet_count(), run.datagram_bytes);
+    return offload.defer_run(port_, cipher_->get_current_key(), run);
   }
 
   /// Packet numbers start at 1. A packet carries the lower 32 bits.
@@ -49,15 +51,26 @@ class PacketSealer {
   [[nodiscard]] std::uint64_t get_last_largest_number() const { return last_largest_number_; }
 
  private:
-  std::uint64_t assign_number(std::size_t packet_bytes) {
-    ++last_number_;
+  class PortWriter final : public DatagramWriter {
+   public:
+    PortWriter(DatagramSink& sink, PortIndex port) : sink_(sink), port_(port) {}
+    MutableByteView append_datagram(std::size_t size) override { return sink_.append_datagram(port_, size); }
+
+   private:
+    DatagramSink& sink_;
+    PortIndex port_;
+  };
+
+  /// Returns the first of `count` numbers.
+  std::uint64_t assign_numbers(std::size_t count, std::size_t packet_bytes) {
+    last_number_ += count;
     if (packet_bytes >= largest_bytes_) {
       largest_bytes_ = packet_bytes;
       last_largest_number_ = last_number_;
     }
-    ++counters_.sent_packets;
-    counters_.sent_bytes += packet_bytes;
-    return last_number_;
+    counters_.sent_packets += count;
+    counters_.sent_bytes += count * packet_bytes;
+    return last_number_ + 1 - count;
   }
 
   std::unique_ptr<PacketCipher> cipher_;

@@ -3,6 +3,7 @@
 
 #include <algorithm>
 #include <array>
+#include <bit>
 #include <cstdint>
 
 namespace crossflow {
@@ -27,6 +28,17 @@ class ReplayWindow {
     const bool is_new = (word & bit) == 0;
     word |= bit;
     return is_new;
+  }
+
+  /// Records `first_number` plus each bit index of the odd `offset_mask`. It records none of several numbers, and
+  /// returns false, unless they all exceed the highest one.
+  bool accept_numbers(std::uint64_t first_number, std::uint64_t offset_mask) {
+    if (offset_mask == 1) return accept_number(first_number);
+    if (first_number <= highest_number_) return false;
+    accept_number(first_number + std::bit_width(offset_mask) - 1);
+    words_[first_number / 64 % kWordCount] |= offset_mask << (first_number % 64);
+    words_[(first_number / 64 + 1) % kWordCount] |= offset_mask >> 1 >> (63 - first_number % 64);
+    return true;
   }
 
   [[nodiscard]] std::uint64_t get_highest_number() const { return highest_number_; }

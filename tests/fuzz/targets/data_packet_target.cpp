@@ -1,4 +1,5 @@
-// An authenticated but faulty peer sends one handoff, with a partial mixture, in both formats of data packet.
+// An authenticated but faulty peer sends a handoff with a partial mixture, and a run of rows, in both formats of data
+// packet.
 #include "mesh/link/handoff_receiver.hpp"
 #include "mesh/link/packet_offload.hpp"
 #include "tests/fuzz/targets/fuzz_target.hpp"
@@ -21,61 +22,86 @@ struct BatchCounter final : LinkObserver {
   std::size_t symbol_count = 0;
 };
 
-/// Both formats, and the reception into a symbol's block, must give the same packet.
-std::optional<DataPacket> transfer_packet(ByteView plaintext) {
+using Packets = DataPacketDecryptor::Output;
+
+/// Appends the packet to `runs`. Both formats, the reception into a symbol's block, and the extension of a run must
+/// give the same packet. Returns false if it is rejected.
+bool transfer_packet(std::uint64_t number, ByteView plaintext, DataPacketDecryptor& decryptor, Packets& runs,
+                     bool may_extend_run) {
   const std::unique_ptr<PacketCipher> cipher = make_packet_cipher({});
   Bytes encrypted(plaintext.size() + kSealingOverheadBytes);
-  seal_packet(*cipher, PacketType::Data, 1, plaintext, encrypted);
-  Bytes authenticated(encrypted.size());
+  seal_packet(*cipher, PacketType::Data, number, plaintext, encrypted);
+  Bytes authenticated(encrypted.begin(), encrypted.begin() + kFramingBytes);
+  authenticated[0] = encode_packet_type(PacketType::CiphertextData);
   const ByteView symbol = plaintext.subspan(kDataHeaderBytes);
-  write_ciphertext_framing(*cipher, 1, plaintext.first(kDataHeaderBytes), symbol, authenticated.data());
-  std::ranges::copy(symbol, authenticated.begin() + kFramingBytes);
+  cipher->seal(number | kSecondNonceBit, symbol, plaintext.first(kDataHeaderBytes), &authenticated[kSealedPrefixBytes]);
+  authenticated.insert(authenticated.end(), symbol.begin(), symbol.end());
   Symbol holder(kFormat.get_symbol_bytes());
   const MutableByteView held = holder.get_block().first(std::min(authenticated.size(), holder.get_block().size()));
   std::copy_n(authenticated.begin(), held.size(), held.begin());
 
-  DataPacketDecryptor decryptor;
-  const std::optional<DataPacket> expected = decryptor.decrypt_packet(*cipher, 0, encrypted, kFormat, {});
-  std::optional<DataPacket> packets[] = {decryptor.decrypt_packet(*cipher, 0, authenticated, kFormat, {}),
-                                         decryptor.decrypt_packet(*cipher, 0, held, kFormat, {}, &holder)};
-  for (const std::optional<DataPacket>& packet : packets) {
-    CROSSFLOW_CHECK(packet.has_value() == expected.has_value());
-    CROSSFLOW_CHECK(!packet || std::ranges::equal(packet->symbol.get_bytes(), expected->symbol.get_bytes()));
+  Packets singles;
+  const bool is_valid = DataPacketDecryptor().decrypt_packet(*cipher, 0, encrypted, kFormat, {}, singles);
+  CROSSFLOW_CHECK(DataPacketDecryptor().decrypt_packet(*cipher, 0, authenticated, kFormat, {}, singles) == is_valid);
+  CROSSFLOW_CHECK(decryptor.decrypt_packet(*cipher, 0, held, kFormat, {}, runs, may_extend_run, &holder) == is_valid);
+  if (!is_valid) return false;
+  const IncomingRun last = runs.runs.back().select_packets(std::bit_floor(runs.runs.back().offset_mask));
+  const auto encode_header = [](const IncomingRun& packet) {
+    EncodedDataHeader header;
+    encode_data_header(packet.header, {}, header.data());
+    return header;
+  };
+  for (std::size_t index = 0; index < singles.runs.size(); ++index) {
+    CROSSFLOW_CHECK(last.first_number == number && encode_header(last) == encode_header(singles.runs[index]));
+    CROSSFLOW_CHECK(std::ranges::equal(runs.symbols.back().get_bytes(), singles.symbols[index].get_bytes()));
   }
-  return std::move(packets[1]);
+  return true;
 }
 
 bool run_data_packet_script(MessageMutator& mutator) {
   const BatchHeader batch{.block = {1, 0, 4}, .row_mask = 0b1111, .padding_bytes = 400};
   const BatchHeader lost_rows{.block = batch.block, .row_mask = 0b0110};
+  const BatchHeader unpadded{.block = {2, 0, 4}, .row_mask = 0b1101};
   const DataHeader headers[] = {{batch},
                                 {.batch = batch, .coding_index = 3},
                                 {.batch = lost_rows, .is_mixed = true, .is_partial = true},
-                                {.batch = lost_rows, .coding_index = 1, .is_mixed = true, .is_partial = true}};
+                                {.batch = lost_rows, .coding_index = 1, .is_mixed = true, .is_partial = true},
+                                {.batch = unpadded, .handoff_id = 1},
+                                {.batch = unpadded, .handoff_id = 1, .coding_index = 1, .is_back_to_back = true},
+                                {.batch = unpadded, .handoff_id = 1, .coding_index = 2, .is_back_to_back = true}};
   BatchCounter counter;
   LinkCounters counters;
   HandoffReceiver receiver({}, counter, counters);
   receiver.set_limit(100);
   std::array<std::uint8_t, 100> reports;
-  for (const DataHeader& header : headers) {
-    Feedback feedback;
-    receiver.fill_feedback(feedback, /*reports_new_masks=*/true, reports);
+  Feedback feedback;
+  receiver.fill_feedback(feedback, /*reports_new_masks=*/true, reports);
+  DataPacketDecryptor decryptor;
+  Packets packets;
+  bool follows_packet = false;
+  for (std::uint64_t number = 0; const DataHeader& header : headers) {
     Bytes plaintext(kDataHeaderBytes);
     encode_data_header(header, {}, plaintext.data());
     mutator.mutate_message(plaintext);
     std::uint16_t symbol_bytes = kFormat.get_symbol_bytes() - header.get_padding_bytes();
     mutator.mutate_fields(symbol_bytes);
     plaintext.resize(kDataHeaderBytes + symbol_bytes, 0x55);
-    if (auto packet = transfer_packet(plaintext)) receiver.handle_packet(packet->header, std::move(packet->symbol), {});
+    follows_packet = transfer_packet(++number, plaintext, decryptor, packets, follows_packet);
+  }
+  std::span<Symbol> symbols = packets.symbols;
+  for (const IncomingRun& run : packets.runs) {
+    receiver.handle_run(run, symbols.first(run.get_packet_count()), {});
+    receiver.fill_feedback(feedback, /*reports_new_masks=*/true, reports);
+    symbols = symbols.subspan(run.get_packet_count());
   }
   receiver.deliver_received_rows({});
-  return counter.symbol_count == std::size(headers);
+  return counter.symbol_count == std::size(headers) && packets.runs.size() == 5;
 }
 
 }  // namespace
 
 void add_data_packet_target(FuzzTargets& targets) {
-  targets.push_back(make_script_target("data_packets", /*max_skip_count=*/7, run_data_packet_script));
+  targets.push_back(make_script_target("data_packets", /*max_skip_count=*/13, run_data_packet_script));
 }
 
 }  // namespace crossflow

@@ -67,7 +67,7 @@ class CiphertextPacketTest : public testing::Test {
   }
 
   static bool is_accepted(ByteView datagram) {
-    return PacketOpener(make_updating_cipher({1})).open_data_packet(datagram, {}, {}).has_value();
+    return PacketOpener(make_updating_cipher({1})).decrypt_data_packet(datagram, {}, {}) != nullptr;
   }
 
   static constexpr std::uint64_t kStreamId = 0x4141'4141'4141'4141;
@@ -78,7 +78,13 @@ class CiphertextPacketTest : public testing::Test {
 };
 
 TEST_F(CiphertextPacketTest, HidesTheHeaderAndRejectsEveryChangedBit) {
-  sealer.send_ciphertext_packet(header, Bytes(kSealedPrefixBytes, 7), datagram);
+  const Symbol symbol(kSealedPrefixBytes);
+  std::ranges::fill(symbol.get_bytes(), 7);
+  OutgoingRun run{.inputs = {&symbol, 1},
+                  .datagram_bytes = kFramingBytes + kSealedPrefixBytes,
+                  .is_ciphertext = true,
+                  .header = header};
+  sealer.send_run(run, datagram);
   ASSERT_TRUE(is_accepted(datagram.bytes));
   EXPECT_EQ(as_string_view(datagram.bytes).find("AAAA"), std::string_view::npos);
   for (std::size_t bit = 0; bit < 8 * datagram.bytes.size(); ++bit) {
@@ -89,7 +95,7 @@ TEST_F(CiphertextPacketTest, HidesTheHeaderAndRejectsEveryChangedBit) {
 }
 
 TEST_F(CiphertextPacketTest, ControlPacketCannotPassAsCiphertextWithItsPrefixAsTheSymbol) {
-  sealer.send_packet(PacketType::Control, header, 0, datagram);
+  sealer.send_packet(PacketType::Control, header, datagram);
   Bytes changed = datagram.bytes;
   changed.insert(changed.end(), datagram.bytes.begin(), datagram.bytes.begin() + kSealedPrefixBytes);
   changed[0] = encode_packet_type(PacketType::CiphertextData);

@@ -94,7 +94,7 @@ TEST(LinkCompatibilityTest, UnknownChannelDoesNotHideTheRestOfItsPacket) {
       encode_control_packet({.fragment_count = 2, .fragments = {{{9, 0, stream}, {0, 0, stream}}}}, plaintext.data()));
   plaintext[0] |= 0x80;  // An unknown flag.
   pair.reverse.filter = [&](ByteView datagram) { return session.handle_control_packet(datagram, pair.now, pair.now); };
-  PacketSealer(0, make_packet_cipher({}), counters).send_packet(PacketType::Control, plaintext, 0, pair.reverse);
+  PacketSealer(0, make_packet_cipher({}), counters).send_packet(PacketType::Control, plaintext, pair.reverse);
   pair.reverse.send_appended_datagrams(pair.now);
   EXPECT_EQ(counters.unknown_packets, 1);
   EXPECT_EQ(pair.sender.messages[0], std::vector<Bytes>{Bytes{42}});

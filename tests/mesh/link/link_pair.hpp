@@ -30,6 +30,8 @@ class ImpairedChannel final : public DatagramSink {
   /// A further hop after the impairments. Takes a datagram's size, and returns its earliest arrival, or nullopt to drop
   /// it.
   std::function<OptionalTime(ByteCount, TimePoint)> next_hop;
+  /// If set, it takes the datagrams of each poll instead of the link.
+  std::function<void(std::vector<Bytes>, TimePoint)> deliver;
   std::size_t overflow_count = 0;
   std::size_t link_down_bytes = 0;
 
@@ -78,10 +80,16 @@ class ImpairedChannel final : public DatagramSink {
   }
 
   void deliver_datagrams(Link& link, TimePoint now) {
+    std::vector<Bytes> datagrams;
     for (; has_arrival(now); in_flight_.pop_front()) {
-      link.handle_datagram(in_flight_.front().get_bytes(), in_flight_.front().arrival, now);
+      if (deliver) {
+        datagrams.push_back(to_bytes(in_flight_.front().get_bytes()));
+      } else {
+        link.handle_datagram(in_flight_.front().get_bytes(), in_flight_.front().arrival, now);
+      }
       free_buffers_.push_back(std::move(in_flight_.front().buffer));
     }
+    if (deliver) deliver(std::move(datagrams), now);
     link.deliver_received_rows(now);
   }
 

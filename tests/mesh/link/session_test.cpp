@@ -227,7 +227,7 @@ TEST(LinkSessionTest, FaultyAuthenticatedPeerCannotExceedItsCredit) {
                               random() % 2 == 0,
                               random() % 2 == 0};
       encode_data_header(header, pair.now, plaintext.data());
-      peer.send_packet(PacketType::Data, plaintext, 0, pair.reverse);
+      peer.send_packet(PacketType::Data, plaintext, pair.reverse);
 
       Bytes noise(random.draw_below(20));
       std::ranges::generate(noise, [&] { return static_cast<std::uint8_t>(random()); });
@@ -247,7 +247,7 @@ TEST(LinkSessionTest, FaultyAuthenticatedPeerCannotExceedItsCredit) {
                               random() % 2 == 0};
       plaintext.resize(
           encode_control_packet({true, feedback, 1, {{{draw_value(3), draw_value(70), noise}}}}, plaintext.data()));
-      peer.send_packet(PacketType::Control, plaintext, 0, pair.reverse);
+      peer.send_packet(PacketType::Control, plaintext, pair.reverse);
       pair.reverse.send_appended_datagrams(pair.now);
 
       if (status.credit_symbols >= 8) session.send_batch(pair.sender.make_batch(0xff, pair.now), pair.now);

@@ -1,4 +1,4 @@
-// Threads that share the short jobs of an owner thread, which also runs those jobs itself (docs/link-protocol.md).
+// The threads of all lanes but the first, which start and sleep with the load (docs/link-protocol.md).
 #pragma once
 
 #include <atomic>
@@ -13,27 +13,18 @@
 
 namespace crossflow {
 
-/// Returns the object that was freed last, which is the most likely to be in the cache.
-template <typename Object>
-std::unique_ptr<Object> take_or_create(std::vector<std::unique_ptr<Object>>& free_objects) {
-  if (free_objects.empty()) return std::make_unique<Object>();
-  std::unique_ptr<Object> object = std::move(free_objects.back());
-  free_objects.pop_back();
-  return object;
-}
-
-/// The owner keeps the jobs, and guards them with the pool's lock. No thread exists until request_threads() asks for
-/// one, and a thread sleeps soon after it finds no job. The members that take a Lock require it to be held.
-class CooperativePool {
+/// The owner runs lane 0, keeps the jobs, and guards them with the lock. No thread exists until request_threads() asks
+/// for one, and a thread sleeps soon after it finds no job. The members that take a Lock require it to be held.
+class LaneThreads {
  public:
   using Lock = std::unique_lock<std::mutex>;
-  /// Runs one job, or returns false without having released `lock`. The owner has `thread_index` 0.
-  using JobRunner = std::function<bool(Lock& lock, std::size_t thread_index)>;
+  /// Runs one job, or returns false without having released `lock`. The owner has `lane_index` 0.
+  using JobRunner = std::function<bool(Lock& lock, std::size_t lane_index)>;
 
-  /// `max_thread_count` includes the owner. Threads are allowed while the pool is busy for over `max_utilization` of
+  /// `max_thread_count` includes the owner. Threads are allowed while the lanes are busy for over `max_utilization` of
   /// the time.
-  CooperativePool(std::size_t max_thread_count, double max_utilization, JobRunner run_job);
-  ~CooperativePool() { stop(); }
+  LaneThreads(std::size_t max_thread_count, double max_utilization, JobRunner run_job);
+  ~LaneThreads() { stop(); }
   /// Waits for the running jobs, and ends the threads.
   void stop();
 
@@ -51,6 +42,8 @@ class CooperativePool {
   /// Returns after another thread's report_progress().
   void wait_for_progress(Lock& lock);
 
+  [[nodiscard]] bool has_awake_thread(Lock& /*lock*/) const { return awake_count_ > 0; }
+
   // Only the owner calls the rest.
 
   /// The owner is busy during jobs and all its other work.
@@ -64,7 +57,7 @@ class CooperativePool {
   static void acquire_lock(Lock& lock);
   void spin_until_progress(Lock& lock, TimePoint end);
   void update_load(Lock& lock, TimePoint now);
-  void run_thread(std::size_t thread_index);
+  void run_thread(std::size_t lane_index);
 
   std::size_t max_thread_count_;
   double max_utilization_;

@@ -7,7 +7,7 @@
 #include "base/core/random.hpp"
 #include "base/crypto/key_update.hpp"
 #include "daemon/runtime/clock.hpp"
-#include "daemon/runtime/cooperative_pool.hpp"
+#include "daemon/udp/lane_threads.hpp"
 #include "daemon/udp/udp_network.hpp"
 #include "mesh/link/handoff_sender.hpp"
 #include "mesh/link/packet_opener.hpp"
@@ -24,6 +24,13 @@ std::unique_ptr<PacketCipher> make_cipher() { return make_updating_cipher({1}, k
 
 std::ptrdiff_t count_threads() { return std::distance(std::filesystem::directory_iterator("/proc/self/task"), {}); }
 
+SocketAddress get_bound_address(int descriptor) {
+  SocketAddress address;
+  socklen_t size = sizeof(address.storage);
+  EXPECT_EQ(getsockname(descriptor, reinterpret_cast<sockaddr*>(&address.storage), &size), 0);
+  return address;
+}
+
 struct RecordingSink final : DatagramSink {
   std::vector<Bytes> datagrams;
 
@@ -38,11 +45,11 @@ class PacketSource {
   bool is_express = false;
   ProactiveRepair proactive{.loss_event_rate = 0.1, .min_margin = 1};  ///< These mixtures do not depend on the load.
 
-  /// Sends originals, a padded original, more mixtures than one group has, and three short control packets.
+  /// Sends originals, some of them padded, more mixtures than one group has, and three short control packets.
   void send_burst(std::size_t handoff_count, DatagramSink& sink) {
     for (std::size_t index = 0; index < handoff_count; ++index) sender_.add_batch(make_batch(), proactive);
     sender_.send_packets(sender_.get_queued_packets(), TimePoint(), sink);
-    for (int index = 0; index < 3; ++index) sealer_.send_packet(PacketType::Control, Bytes(1000), 0, sink);
+    for (int index = 0; index < 3; ++index) sealer_.send_packet(PacketType::Control, Bytes(1000), sink);
   }
 
   void overwrite_sent_symbols() {
@@ -61,6 +68,7 @@ class PacketSource {
  private:
   SymbolBatch make_batch() {
     SymbolBatch batch{{.block = {random_(), 0, 64}, .row_mask = make_low_mask(64), .padding_bytes = 500}};
+    if (batch_count_ % 4 != 0) batch.header.padding_bytes = 0;
     batch.header.is_express = is_express;
     batch.header.is_ciphertext = batch_count_++ / 20 % 3 != 0;  // The receiver changes between its two modes.
     for (std::size_t row = 0; row < 64; ++row) {
@@ -77,50 +85,58 @@ class PacketSource {
   HandoffSender sender_{{}, sealer_, counters_};
 };
 
-/// Records the number of each accepted packet, and the symbol of a data packet.
+/// Records the number of each accepted packet, and the header and symbol of a data packet.
 struct PacketRecorder final : DecryptionTarget {
   PacketOpener opener{make_cipher()};
   std::vector<std::pair<std::uint64_t, Bytes>> accepted;
   std::size_t datagram_count = 0;
   std::size_t decrypted_count = 0;
+  std::size_t run_count = 0;
 
   void handle_datagram(ByteView datagram) {
     ++datagram_count;
     if (parse_packet_type(datagram) == PacketType::Control) {
       Bytes plaintext(datagram.size());
       if (const auto number = opener.open_packet(datagram, plaintext.data())) accepted.emplace_back(*number, Bytes());
-    } else if (const auto packet = opener.open_data_packet(datagram, {}, TimePoint())) {
-      accepted.emplace_back(packet->number, to_bytes(packet->symbol.get_bytes()));
+    } else if (auto* packet = opener.decrypt_data_packet(datagram, {}, TimePoint())) {
+      accept_packet(packet->runs.front(), packet->symbols.front());
     }
+  }
+  void accept_packet(const IncomingRun& packet, const Symbol& symbol) {
+    Bytes bytes(kDataHeaderBytes);
+    encode_data_header(packet.header, packet.header.batch.deadline, bytes.data());
+    bytes.insert(bytes.end(), symbol.get_bytes().begin(), symbol.get_bytes().end());
+    if (opener.accept_run(packet)) accepted.emplace_back(packet.first_number, std::move(bytes));
   }
   [[nodiscard]] ReceiveKey get_receive_key(PortIndex /*port*/) const override { return {opener.get_current_key(), {}}; }
   void handle_decrypted_packets(PortIndex /*port*/, const DecryptedPackets& decrypted, TimePoint /*now*/) override {
-    datagram_count += decrypted.packets.size();
-    decrypted_count += decrypted.packets.size();
-    for (const DataPacket& packet : decrypted.packets) {
-      if (opener.accept_number(decrypted.key, packet.number))
-        accepted.emplace_back(packet.number, to_bytes(packet.symbol.get_bytes()));
+    datagram_count += decrypted.symbols.size();
+    decrypted_count += decrypted.symbols.size();
+    run_count += decrypted.runs.size();
+    std::span<Symbol> symbols = decrypted.symbols;
+    for (const IncomingRun& run : decrypted.runs) {
+      run.visit_packets(
+          symbols, [&](const IncomingRun& packet, std::span<Symbol> symbol) { accept_packet(packet, symbol.front()); });
+      symbols = symbols.subspan(run.get_packet_count());
     }
   }
 };
 
 /// Port 1 sends to port 0. The parameter is the thread count. Any load justifies all threads.
-class PipelineTest : public testing::TestWithParam<UdpSettings> {
+class LaneTest : public testing::TestWithParam<UdpSettings> {
  protected:
   void SetUp() override {
     SocketAddress listen = *SocketAddress::parse("127.0.0.1:1");
     listen.storage.sin6_port = 0;
     ASSERT_TRUE(network->connect_port(0, {listen, listen}));
     input = {network->get_descriptors()[0], POLLIN, 0};
-    SocketAddress peer;
-    socklen_t size = sizeof(peer.storage);
-    ASSERT_EQ(getsockname(input.fd, reinterpret_cast<sockaddr*>(&peer.storage), &size), 0);
+    const SocketAddress peer = get_bound_address(input.fd);
     listen = *SocketAddress::parse("127.0.0.2:1");
     listen.storage.sin6_port = 0;
     ASSERT_TRUE(network->connect_port(1, {listen, peer}));
 
     int buffer_bytes = 0;
-    size = sizeof(buffer_bytes);
+    socklen_t size = sizeof(buffer_bytes);
     ASSERT_EQ(getsockopt(input.fd, SOL_SOCKET, SO_RCVBUF, &buffer_bytes, &size), 0);
     burst_handoffs = std::clamp<std::size_t>(buffer_bytes / 200'000, 1, kMaxBurstHandoffs);
   }
@@ -147,7 +163,7 @@ class PipelineTest : public testing::TestWithParam<UdpSettings> {
   PacketSource reference_source;
 };
 
-TEST_P(PipelineTest, SendsTheSameBytesInTheSameOrderAcrossKeyUpdates) {
+TEST_P(LaneTest, SendsTheSameBytesInTheSameOrderAcrossKeyUpdates) {
   for (int burst_index = 0; network->get_counters().sent_datagrams < kTotalPackets; ++burst_index) {
     RecordingSink expected;
     reference_source.send_burst(burst_handoffs, expected);
@@ -158,7 +174,7 @@ TEST_P(PipelineTest, SendsTheSameBytesInTheSameOrderAcrossKeyUpdates) {
   }
 }
 
-TEST_P(PipelineTest, AcceptsTheSamePacketsDespiteCorruptionReplaysAndKeyUpdates) {
+TEST_P(LaneTest, AcceptsTheSamePacketsDespiteCorruptionReplaysAndKeyUpdates) {
   PacketRecorder expected;
   PacketRecorder actual;
   network->set_decryption_target(actual);
@@ -179,12 +195,32 @@ TEST_P(PipelineTest, AcceptsTheSamePacketsDespiteCorruptionReplaysAndKeyUpdates)
     ASSERT_TRUE(std::exchange(actual.accepted, {}) == std::exchange(expected.accepted, {}));
   }
   EXPECT_GT(actual.decrypted_count, kTotalPackets / 2);
+  EXPECT_LT(actual.run_count, actual.decrypted_count * 2 / 3);
+}
+
+TEST_P(LaneTest, KeepsItsAddressToItselfAfterALargeBurst) {
+  source.send_burst(4 * kMaxBurstHandoffs, network->get_sink({}));
+  source.overwrite_sent_symbols();
+  network->flush_datagrams();
+  const int descriptor = network->get_descriptors()[1];
+  const SocketAddress address = get_bound_address(descriptor);
+  NetworkCounters counters;
+  EXPECT_FALSE(UdpSocket::open(address, {}, counters));
+
+  // The kernel would spread these senders over all sockets that share the address.
+  for (int index = 0; index < 50; ++index) {
+    const FileDescriptor sender(socket(AF_INET, SOCK_DGRAM, 0));
+    ASSERT_EQ(sendto(sender.get(), "x", 1, 0, address.data(), address.size()), 1);
+    pollfd entry{descriptor, POLLIN, 0};
+    ASSERT_EQ(poll(&entry, 1, 10'000), 1) << "sender " << index;
+    ASSERT_EQ(recv(descriptor, nullptr, 0, MSG_TRUNC), 1);
+  }
 }
 
 /// With another `max_utilization`, the thread count depends on the machine's load.
-class EagerPipelineTest : public PipelineTest {};
+class EagerLaneTest : public LaneTest {};
 
-TEST_P(EagerPipelineTest, StartsThreadsOnlyForALargeBurst) {
+TEST_P(EagerLaneTest, StartsThreadsOnlyForALargeBurst) {
   const std::ptrdiff_t initial_count = count_threads();
   for (int step = 0; step < 20; ++step) {
     source.send_burst(1, network->get_sink({}));
@@ -203,31 +239,31 @@ std::string format_thread_count(const testing::TestParamInfo<UdpSettings>& test)
   return std::to_string(test.param.thread_count.value_or(0));
 }
 
-INSTANTIATE_TEST_SUITE_P(ThreadCounts, PipelineTest, testing::ValuesIn(kEagerSettings), format_thread_count);
-INSTANTIATE_TEST_SUITE_P(ThreadCounts, EagerPipelineTest, testing::ValuesIn(kEagerSettings), format_thread_count);
-INSTANTIATE_TEST_SUITE_P(DefaultUtilization, PipelineTest, testing::Values(UdpSettings{.thread_count = 4}),
+INSTANTIATE_TEST_SUITE_P(ThreadCounts, LaneTest, testing::ValuesIn(kEagerSettings), format_thread_count);
+INSTANTIATE_TEST_SUITE_P(ThreadCounts, EagerLaneTest, testing::ValuesIn(kEagerSettings), format_thread_count);
+INSTANTIATE_TEST_SUITE_P(DefaultUtilization, LaneTest, testing::Values(UdpSettings{.thread_count = 4}),
                          format_thread_count);
 
-/// A pool without jobs, whose owner requests threads once a millisecond of virtual time.
-struct LoadedPool {
-  explicit LoadedPool(std::size_t thread_count)
-      : pool(thread_count, UdpSettings().max_utilization, [](CooperativePool::Lock&, std::size_t) { return false; }) {}
+/// Lanes without jobs, whose owner requests threads once a millisecond of virtual time.
+struct LoadedThreads {
+  explicit LoadedThreads(std::size_t thread_count)
+      : threads(thread_count, UdpSettings().max_utilization, [](LaneThreads::Lock&, std::size_t) { return false; }) {}
 
   void run_steps(Duration busy_time) {
     for (int step = 0; step < 200; ++step, now += 1ms) {
-      pool.set_owner_busy(true, now);
-      pool.set_owner_busy(false, now + busy_time);
-      CooperativePool::Lock lock = pool.acquire_lock();
-      pool.request_threads(lock, 3, now + busy_time);
+      threads.set_owner_busy(true, now);
+      threads.set_owner_busy(false, now + busy_time);
+      LaneThreads::Lock lock = threads.acquire_lock();
+      threads.request_threads(lock, 3, now + busy_time);
     }
   }
 
-  CooperativePool pool;
+  LaneThreads threads;
   TimePoint now;
 };
 
-TEST(CooperativePoolTest, StartsAThreadOnlyWhenTheOwnerIsSaturated) {
-  LoadedPool loaded(4);
+TEST(LaneThreadsTest, StartsAThreadOnlyWhenTheOwnerIsSaturated) {
+  LoadedThreads loaded(4);
   const std::ptrdiff_t initial_count = count_threads();
   loaded.run_steps(700us);
   EXPECT_LE(count_threads(), initial_count);
@@ -235,11 +271,11 @@ TEST(CooperativePoolTest, StartsAThreadOnlyWhenTheOwnerIsSaturated) {
   EXPECT_GT(count_threads(), initial_count);
 }
 
-TEST(CooperativePoolTest, ReportsHighLoadOnlyWhileItLasts) {
-  LoadedPool loaded(1);
+TEST(LaneThreadsTest, ReportsHighLoadOnlyWhileItLasts) {
+  LoadedThreads loaded(1);
   for (const Duration busy_time : {700us, 950us, 700us}) {
     loaded.run_steps(busy_time);
-    EXPECT_EQ(loaded.pool.has_high_load(), busy_time == 950us);
+    EXPECT_EQ(loaded.threads.has_high_load(), busy_time == 950us);
   }
 }
 
@@ -251,7 +287,9 @@ TEST(HandoffSenderTest, HighLoadLeavesProactiveMixturesOnlyToExpressData) {
 
     MutableByteView append_datagram(PortIndex, std::size_t size) override { return datagram = Bytes(size); }
     PacketOffload* find_offload(PortIndex) override { return this; }
-    Ticket defer_packet(PortIndex, const SharedKey&, const DeferredPacket&) override { return ++packet_count; }
+    Ticket defer_run(PortIndex, const SharedKey&, const OutgoingRun& run) override {
+      return packet_count += run.get_packet_count();
+    }
     void wait_for_packets(Ticket) override {}
     [[nodiscard]] bool has_high_load() const override { return is_load_high; }
   } offload;
@@ -267,13 +305,6 @@ TEST(HandoffSenderTest, HighLoadLeavesProactiveMixturesOnlyToExpressData) {
   EXPECT_EQ(count_handoff_packets(), 64);
   source.is_express = true;
   EXPECT_GT(count_handoff_packets(), 64 + 10);
-}
-
-TEST(PacketOpenerTest, RejectsAPacketThatWasDecryptedWithTheKeyOfAnotherSession) {
-  const SharedKey previous_key = make_cipher()->get_current_key();
-  PacketOpener opener(make_updating_cipher({2}));
-  EXPECT_FALSE(opener.accept_number(*previous_key, 1));
-  EXPECT_TRUE(opener.accept_number(*opener.get_current_key(), 1));
 }
 
 }  // namespace

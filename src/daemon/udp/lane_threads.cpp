@@ -1,4 +1,4 @@
-#include "daemon/runtime/cooperative_pool.hpp"
+#include "daemon/udp/lane_threads.hpp"
 
 #include <pthread.h>
 
@@ -21,10 +21,10 @@ constexpr int kLockAttempts = 200;
 
 }  // namespace
 
-CooperativePool::CooperativePool(std::size_t max_thread_count, double max_utilization, JobRunner run_job)
+LaneThreads::LaneThreads(std::size_t max_thread_count, double max_utilization, JobRunner run_job)
     : max_thread_count_(max_thread_count), max_utilization_(max_utilization), run_job_(std::move(run_job)) {}
 
-void CooperativePool::stop() {
+void LaneThreads::stop() {
   {
     const Lock lock = acquire_lock();
     is_stopping_ = true;
@@ -33,44 +33,44 @@ void CooperativePool::stop() {
   threads_.clear();
 }
 
-CooperativePool::Lock CooperativePool::acquire_lock() {
+LaneThreads::Lock LaneThreads::acquire_lock() {
   Lock lock(mutex_, std::defer_lock);
   acquire_lock(lock);
   return lock;
 }
 
-void CooperativePool::acquire_lock(Lock& lock) {
+void LaneThreads::acquire_lock(Lock& lock) {
   for (int attempt = 0; attempt < kLockAttempts; ++attempt) {
     if (lock.try_lock()) return;
   }
   lock.lock();
 }
 
-void CooperativePool::report_progress(Lock& /*lock*/) {
+void LaneThreads::report_progress(Lock& /*lock*/) {
   progress_count_.store(progress_count_.load(std::memory_order_relaxed) + 1, std::memory_order_relaxed);
   has_progress_.notify_all();
 }
 
-void CooperativePool::wait_for_progress(Lock& lock) {
+void LaneThreads::wait_for_progress(Lock& lock) {
   const std::uint64_t initial_count = progress_count_;
   spin_until_progress(lock, TimePoint::clock::now() + 2 * kSpinTime);  // The awaited job has already started.
   has_progress_.wait(lock, [&] { return progress_count_ != initial_count; });
 }
 
-void CooperativePool::spin_until_progress(Lock& lock, TimePoint end) {
+void LaneThreads::spin_until_progress(Lock& lock, TimePoint end) {
   const std::uint64_t initial_count = progress_count_;
   lock.unlock();
   while (progress_count_ == initial_count && TimePoint::clock::now() < end) continue;
   acquire_lock(lock);
 }
 
-void CooperativePool::set_owner_busy(bool is_busy, TimePoint now) {
+void LaneThreads::set_owner_busy(bool is_busy, TimePoint now) {
   Lock lock = acquire_lock();
   update_load(lock, now);
   is_owner_busy_ = is_busy;
 }
 
-void CooperativePool::update_load(Lock& /*lock*/, TimePoint now) {
+void LaneThreads::update_load(Lock& /*lock*/, TimePoint now) {
   const Duration elapsed = now - std::exchange(load_time_, now);
   // A thread that is still awake when the owner returns has worked through the owner's pause.
   if (is_owner_busy_ || awake_count_ > 0) busy_time_ += elapsed;
@@ -81,7 +81,7 @@ void CooperativePool::update_load(Lock& /*lock*/, TimePoint now) {
                                                   : subtract_saturating(allowed_count_, std::size_t{1});
 }
 
-void CooperativePool::request_threads(Lock& lock, std::size_t count, TimePoint now) {
+void LaneThreads::request_threads(Lock& lock, std::size_t count, TimePoint now) {
   update_load(lock, now);
   if (max_utilization_ > 0) count = std::min(count, allowed_count_);
   if (count > 0) high_load_end_ = now + kHighLoadDuration;
@@ -93,7 +93,7 @@ void CooperativePool::request_threads(Lock& lock, std::size_t count, TimePoint n
       continue;
     }
     try {
-      threads_.emplace_back([this, thread_index = threads_.size() + 1] { run_thread(thread_index); });
+      threads_.emplace_back([this, lane_index = threads_.size() + 1] { run_thread(lane_index); });
       ++awake_count_;
     } catch (const std::system_error& error) {
       log_event(LogLevel::Warning, "thread_start_failed", {{"threads", threads_.size()}, {"error", error.what()}});
@@ -102,12 +102,12 @@ void CooperativePool::request_threads(Lock& lock, std::size_t count, TimePoint n
   }
 }
 
-void CooperativePool::run_thread(std::size_t thread_index) {
-  pthread_setname_np(pthread_self(), "packet");
+void LaneThreads::run_thread(std::size_t lane_index) {
+  pthread_setname_np(pthread_self(), "lane");
   Lock lock = acquire_lock();
   OptionalTime sleep_time;
   while (!is_stopping_) {
-    if (run_job_(lock, thread_index)) {
+    if (run_job_(lock, lane_index)) {
       sleep_time.reset();
     } else if (const TimePoint now = TimePoint::clock::now(); now < sleep_time.value_or(TimePoint::max())) {
       sleep_time = sleep_time.value_or(now + kSpinTime);
