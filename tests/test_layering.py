@@ -27,11 +27,14 @@ GROUND_LAYERS = [
     "ground/content ground/destinations ground/ledger/release_protocol",
     "ground/catalog ground/ledger/store_backends",
     "ground/ledger/rollback_detection",
+    "migration/log_cursors",
     "ground/queries",
     "ground/delivery",
+    "migration/store_format_2",
     "fleet/inventory fleet/operations fleet/publishing ground/releases transfer/ground",
     "node/ground fleet/pages/operations",
-    "cli/ground ground/service",
+    "ground/service",
+    "cli/ground",
 ]
 TESTBED_LAYERS = [
     "testbed/link_model testbed/random_trials testbed/simulated_credentials testbed/simulated_disk testbed/slow_io",

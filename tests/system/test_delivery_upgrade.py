@@ -1,90 +1,139 @@
-"""Tenant delivery across an upgrade and a downgrade."""
+"""Tenant delivery continues from the records of a released version."""
 
-import json
 import os
 import shutil
 import subprocess
 
 import pytest
-from local_fleet import BINARY, REPOSITORY, TENANT, TIMEOUT_S, wait_until
-from test_tenant_delivery import TenantFixture
-
-RELEASED_DIRECTORY = REPOSITORY / "build/released"
-pytestmark = pytest.mark.skipif(not RELEASED_DIRECTORY.exists(), reason="run scripts/build-released.sh")
+from legacy_site import COMMITS, create_site, get_released_binary, read_tree
+from local_fleet import TENANT, wait_until
+from test_tenant_delivery import webhook  # noqa: F401
 
 
-def run_binary(fleet, binary, *arguments):
-    command = [binary, *arguments, "--tenant", TENANT]
-    return subprocess.run(command, cwd=fleet.directory, stdout=subprocess.PIPE, text=True, timeout=TIMEOUT_S)
+@pytest.fixture
+def site(request):
+    with create_site(getattr(request, "param", COMMITS[-1])) as created:
+        yield created
 
 
-def restart_nodes(fleet, binary):
-    for node in fleet.nodes.values():
-        if node.process:
-            node.stop()
-        node.binary = binary
-    fleet.start_nodes()
+def switch_release(site, commit):
+    """Returns once that version has logged the releases of format 1."""
+    site.stop_nodes()
+    for node in site.fleet.nodes.values():
+        node.binary = get_released_binary(commit)
+    site.fleet.start_nodes()
+    for store in site.stores:
+        wait_until(lambda: any(name.startswith(".imported") for name in list_names(f"{store}/.crossflow/log-chains")))
 
 
-@pytest.mark.parametrize("earlier_commits", [[], ["eda05ab"]], ids=["directly", "after_an_omission"])
-def test_every_release_of_several_format_1_stores_is_delivered_and_billed(fleet, earlier_commits):
-    source, file_count = fleet.add_chain(), 20
-    store_options = "--store", "store", "--store", "store-2"
-    fleet.nodes["ground"].settings["store"] = {"locations": [fleet.directory / name for name in store_options[1::2]]}
-    for name in "inputs", "inbox", "store-2":
-        (fleet.directory / name).mkdir()
-    for index in range(file_count):
-        (fleet.directory / "inputs" / str(index)).write_text(str(index))
-    restart_nodes(fleet, RELEASED_DIRECTORY / "1402ec3/crossflow")
-    arguments = "send", "--wait", "--socket", source.socket_path, *(fleet.directory / "inputs").iterdir()
-    run_binary(fleet, source.binary, *arguments).check_returncode()
-    restart_nodes(fleet, BINARY)
-    wait_until(lambda: run_binary(fleet, BINARY, "releases", "list", "--since", "1h", *store_options).returncode == 0)
-
-    for binary in [*(RELEASED_DIRECTORY / commit / "crossflow" for commit in earlier_commits), BINARY]:
-        run_binary(fleet, binary, "releases", "deliver", "--to", "inbox", *store_options).check_returncode()
-        usage = json.loads(run_binary(fleet, binary, "usage", "--json", *store_options).stdout)
-    assert (len(os.listdir(fleet.directory / "inbox")), usage["file_count"]) == (file_count, file_count)
+def list_names(directory):
+    return os.listdir(directory) if os.path.exists(directory) else []
 
 
-def test_delivery_continues_after_a_downgrade(fleet):
-    site = TenantFixture(fleet)
-    previous_binary = RELEASED_DIRECTORY / "1357db8/crossflow"
-    for index, binary in enumerate([previous_binary, BINARY, previous_binary, BINARY]):
-        site.send_file(str(index))
-        assert run_binary(fleet, binary, "releases", "deliver", "--store", "store", "--to", "inbox").returncode == 0
-        assert os.listdir(site.inbox) == [str(index)]
-        (site.inbox / str(index)).unlink()
+@pytest.mark.parametrize("has_omission", [False, True], ids=["directly", "after_an_omission"])
+def test_every_release_of_several_format_1_stores_is_delivered_and_billed(has_omission):
+    with create_site("1402ec3", store_count=2) as site:
+        file_count = 20
+        for index in range(file_count):
+            (site.directory / "inputs" / str(index)).write_text(str(index))
+        paths = (site.directory / "inputs").iterdir()
+        site.run_command("send", "--wait", "--socket", site.source.socket_path, "--tenant", TENANT, *paths)
+        if has_omission:
+            switch_release(site, "eda05ab")
+            site.deliver_files()
+        site.upgrade_nodes()
+        site.deliver_files()
+        assert (len(os.listdir(site.inbox)), site.read_json("usage")[0]["file_count"]) == (file_count, file_count)
 
 
-def test_format_1_release_that_is_published_after_its_log_entry_is_delivered(fleet):
-    source, ground = fleet.add_chain(), fleet.nodes["ground"]
-    state_directory = fleet.store_directory / ".crossflow"
-    deliver_arguments = "releases", "deliver", "--store", "store", "--to", "inbox"
-    (fleet.directory / "inbox").mkdir()
-    (fleet.directory / "scene").write_text("scene")
-    restart_nodes(fleet, RELEASED_DIRECTORY / "1402ec3/crossflow")
-    (fleet.store_directory / TENANT).touch()  # Prevents the publication.
-    run_binary(fleet, source.binary, "send", "--socket", source.socket_path, "--file-id", "scene", "scene")
-    wait_until((state_directory / "ledger" / TENANT / "scene.json").exists)
-    ground.stop()
-    (fleet.store_directory / TENANT).unlink()
-    shutil.rmtree(state_directory / "staging")
-    restart_nodes(fleet, BINARY)
-    wait_until(lambda: run_binary(fleet, BINARY, *deliver_arguments).returncode == 0)
-
-    command = [BINARY, "store", "resolve", "--as", "lost", f"{TENANT}/scene", "--socket", ground.socket_path]
-    wait_until(lambda: subprocess.run(command).returncode == 0, interval_s=0.2)
-    wait_until((fleet.store_directory / TENANT / "scene").exists)
-    run_binary(fleet, BINARY, *deliver_arguments).check_returncode()
-    assert os.listdir(fleet.directory / "inbox") == ["scene"]
+@pytest.mark.parametrize("store_count", [1, 2])
+def test_upgrade_delivers_no_excluded_release_of_format_1(store_count):
+    with create_site("1402ec3", store_count=store_count) as site:
+        site.release_files("excluded")
+        switch_release(site, "eda05ab")
+        site.deliver_files("--since", "0s")
+        site.upgrade_nodes()
+        assert site.deliver_files() == []
 
 
-def test_second_upgrade_continues_after_the_deliveries_of_the_downgrade(fleet):
-    site = TenantFixture(fleet)
-    for index, binary in enumerate([BINARY, RELEASED_DIRECTORY / "eda05ab/crossflow", BINARY]):
-        site.send_file(str(index))
-        assert run_binary(fleet, binary, "releases", "deliver", "--store", "store", "--to", "inbox").returncode == 0
-        # This is the state after the retention period.
-        shutil.rmtree(fleet.store_directory / TENANT / str(index))
-        shutil.rmtree(fleet.store_directory / ".crossflow/deliveries")
+def test_format_1_release_that_is_published_after_its_log_entry_is_delivered():
+    with create_site("1402ec3") as site:
+        (site.fleet.store_directory / TENANT).touch()  # Prevents the publication.
+        site.send_file("scene")
+        wait_until((site.state_directory / "ledger" / TENANT / "scene.json").exists)
+        site.stop_nodes()
+        (site.fleet.store_directory / TENANT).unlink()
+        shutil.rmtree(site.state_directory / "staging")
+        site.upgrade_nodes()
+        assert site.deliver_files() == []
+        site.wait_for_fault(f"{TENANT}/scene", "publication")
+        site.run_command("store", "resolve", "--as", "lost", f"{TENANT}/scene", "--socket", site.ground.socket_path)
+        wait_until(lambda: site.get_state("scene") == "acknowledged")
+        assert site.deliver_files() == os.listdir(site.inbox) == ["scene"]
+
+
+@pytest.mark.skipif(not shutil.which("strace"), reason="install strace")
+@pytest.mark.parametrize("site", COMMITS[1:], indirect=True)
+def test_interrupted_deliveries_finish(site, webhook):  # noqa: F811
+    site.release_files("finished")
+    site.deliver_files(*webhook.options)
+    site.release_files("published")
+    webhook.statuses = {"published": 500}
+    site.deliver_files(*webhook.options, exit_code=1)
+    (site.inbox / "published").unlink()  # The tenant has taken it.
+    site.release_files("staged")
+    command = "releases", "deliver", "--tenant", TENANT, "--to", site.inbox, *site.get_store_options(), "staged"
+    tracer = "strace", "-qqf", "-o", os.devnull, "--inject=renameat2:signal=KILL"
+    subprocess.run([*tracer, site.released_binary, *command])
+    assert (site.state_directory / f"deliveries/{TENANT}/staged.copy").exists() and not (site.inbox / "staged").exists()
+    site.release_files("logged")
+    site.upgrade_nodes()
+    site.release_files("new")
+
+    webhook.statuses = {}
+    assert site.deliver_files(*webhook.options, "--remove-after", "0s") == ["logged", "new", "published", "staged"]
+    assert read_tree(site.inbox) == {name: name.encode() for name in ["finished", "staged", "logged", "new"]}
+    assert len({event["id"] for event in webhook.events}) == 5
+    assert os.listdir(site.fleet.store_directory / TENANT) == []
+
+
+def test_repetition_keeps_its_event_id_and_an_announcement_permits_no_removal(site, webhook):  # noqa: F811
+    site.release_files("announced")
+    site.read_json("releases", "deliver", "--tenant", TENANT, *webhook.options)
+    site.release_files("repeated")
+    site.deliver_files(*webhook.options)
+    (site.inbox / "repeated").unlink()
+    webhook.statuses = {"repeated": 400}
+    site.deliver_files(*webhook.options, "--again", "repeated", exit_code=1)
+    site.upgrade_nodes()
+    webhook.statuses = {}
+    assert site.deliver_files(*webhook.options, "--remove-after", "0s") == ["repeated"]
+    first_id, *repeated_ids = (event["id"] for event in webhook.events if event["data"]["file_id"] == "repeated")
+    assert len(set(repeated_ids)) == 1 and first_id not in repeated_ids
+    assert os.listdir(site.fleet.store_directory / TENANT) == ["announced"]
+
+
+@pytest.mark.parametrize("commit", COMMITS[1:])
+def test_each_product_is_completed_once(commit):
+    with create_site(commit) as site:
+
+        def send_member(product, file_id):
+            options = "--metadata", f"crossflow.product={product}", "--metadata", "crossflow.product_file_count=2"
+            site.send_file(file_id, "--wait", *options)
+
+        for product, file_id in ("early", "a"), ("early", "b"), ("late", "c"):
+            send_member(product, file_id)
+        site.deliver_files()
+        site.upgrade_nodes()
+        send_member("late", "d")
+        assert site.deliver_files() == ["d", "late completed"]
+
+
+def test_files_that_were_removed_after_their_delivery_are_not_delivered_again():
+    with create_site("a541ae8") as site:
+        site.release_files("removed")
+        site.deliver_files("--remove-after", "0s")
+        site.stop_nodes()
+        shutil.rmtree(site.state_directory / "deliveries")  # This is the state after the retention period.
+        site.upgrade_nodes()
+        assert site.deliver_files() == []

@@ -6,7 +6,7 @@ from pathlib import Path
 import pytest
 
 from fleet_operator import Operator, configure_commanded_fleet, start_commanded_fleet
-from local_fleet import REPOSITORY, TENANT, LocalFleet, link_nodes, wait_until
+from local_fleet import LAST_RELEASE_BINARY, REPOSITORY, TENANT, LocalFleet, wait_until
 from test_interrupted_commands import inject_fault
 
 ORDER = f"{TENANT}/order"
@@ -14,8 +14,11 @@ UNGUARDED_BINARY = REPOSITORY / "build/released/eda05ab/crossflow"
 CONTENTS = "second" * 1_000_000
 
 
-def start_fleet_with_conflict(fleet: LocalFleet, *send_options: str, spool_bytes: int = 100_000_000) -> Operator:
+def start_fleet_with_conflict(
+    fleet: LocalFleet, *send_options: str, spool_bytes: int = 100_000_000, ground_binary: Path | None = None
+) -> Operator:
     configure_commanded_fleet(fleet)
+    fleet.nodes["ground"].binary = ground_binary
     source = fleet.nodes["source"]
     del source.settings["transmit_start"]
     source.settings["spool_bytes"] = spool_bytes
@@ -82,81 +85,28 @@ def test_deletions_after_a_refused_resend_fail_until_one_is_repeated(fleet: Loca
 
 
 @pytest.mark.skipif(not UNGUARDED_BINARY.exists(), reason="run scripts/build-released.sh")
-def test_ground_node_of_an_earlier_release_cannot_start_a_guarded_deletion(fleet: LocalFleet) -> None:
-    operator = start_fleet_with_conflict(fleet, spool_bytes=10_000_000)
+def test_deletion_through_a_ground_node_of_an_earlier_release_keeps_the_only_copy(fleet: LocalFleet) -> None:
+    operator = start_fleet_with_conflict(fleet, spool_bytes=10_000_000, ground_binary=UNGUARDED_BINARY)
+    fleet.nodes["station"].stop()
+    resend_id, deletion_id = (operator.queue_command(step, ORDER, "--node", "source") for step in ("resend", "cancel"))
+    fleet.nodes["station"].start()
+    operator.run_command("result", resend_id, exit_code=3)
+    assert "upgraded ground node" in operator.run_command("result", deletion_id, exit_code=6).stderr
+    assert get_state(fleet) == "conflict"
+
+
+@pytest.mark.skipif(not UNGUARDED_BINARY.exists(), reason="run scripts/build-released.sh")
+def test_deletion_that_an_earlier_release_has_queued_stays_guarded_after_the_upgrade(fleet: LocalFleet) -> None:
+    operator = start_fleet_with_conflict(fleet, spool_bytes=10_000_000, ground_binary=LAST_RELEASE_BINARY)
     fleet.nodes["station"].stop()
     resend_id, deletion_id = (operator.queue_command(step, ORDER, "--node", "source") for step in ("resend", "cancel"))
     operator.ground.stop()
-    old_ground = fleet.add_node("old-ground", "ground")
-    old_ground.binary = UNGUARDED_BINARY
-    link_nodes(fleet.nodes["station"], old_ground, 100)
-    old_ground.start()
-    fleet.nodes["station"].start()
-    old_operator = Operator(fleet, "old-ground")
-    old_operator.run_command("result", resend_id, exit_code=3)
-    old_operator.run_command("logs", "source")
-    assert get_state(fleet) == "conflict"
-    operator.ground.start()
-    operator.run_command("result", deletion_id, exit_code=6)
-
-
-@pytest.mark.skipif(not UNGUARDED_BINARY.exists(), reason="run scripts/build-released.sh")
-def test_deletion_through_a_ground_node_of_an_earlier_release_keeps_the_only_copy(fleet: LocalFleet) -> None:
-    operator = start_fleet_with_conflict(fleet, spool_bytes=10_000_000)
-    operator.run_command("logs", "source")  # The other ground node learns of the satellite from the command log.
-    fleet.nodes["station"].stop()
-    operator.ground.stop()
-    old_ground = fleet.add_node("old-ground", "ground")
-    old_ground.binary = UNGUARDED_BINARY
-    link_nodes(fleet.nodes["station"], old_ground, 100)
-    old_ground.start()
-    old_operator = Operator(fleet, "old-ground")
-    resend_id, deletion_id = (
-        old_operator.queue_command(step, ORDER, "--node", "source") for step in ("resend", "cancel")
-    )
-    fleet.nodes["station"].start()
-    old_operator.run_command("result", resend_id, exit_code=3)
-    assert "upgraded ground node" in old_operator.run_command("result", deletion_id, exit_code=6).stderr
-    assert get_state(fleet) == "conflict"
-
-
-@pytest.mark.skipif(not UNGUARDED_BINARY.exists(), reason="run scripts/build-released.sh")
-@pytest.mark.parametrize("arguments", [[f"{TENANT}/unrelated"], [ORDER], ["--product", f"{TENANT}/other"]])
-def test_guarded_deletion_blocks_no_command_of_an_earlier_ground_node(fleet: LocalFleet, arguments: list[str]) -> None:
-    operator = start_fleet_with_conflict(fleet)
-    operator.run_command("resend", ORDER, "--node", "source")
-    fleet.nodes["station"].stop()
-    source = fleet.nodes["source"]
-    source.settings["transmit_start"] = 4e9  # Otherwise the ledger's cancellation makes the next file a conflict.
-    source.reload()
-    source.send_files("--file-id", "unrelated", "--product", "other", "-", input="contents")
-    deletion_id = operator.queue_command("discard", *arguments, "--node", "source")
-    operator.ground.stop()
-    old_ground = fleet.add_node("old-ground", "ground")
-    old_ground.binary = UNGUARDED_BINARY
-    link_nodes(fleet.nodes["station"], old_ground, 100)
-    old_ground.start()
-    fleet.nodes["station"].start()
-    old_operator = Operator(fleet, "old-ground")
-    old_operator.run_command("logs", "source")
-    old_operator.run_command("list-watched", "source", "--timeout", "10")
-    assert "upgraded ground node" in old_operator.run_command("result", deletion_id, exit_code=6).stderr
-    assert get_state(fleet) == "conflict"
-
-
-@pytest.mark.skipif(not UNGUARDED_BINARY.exists(), reason="run scripts/build-released.sh")
-def test_unguarded_deletion_does_not_claim_to_keep_a_cancelled_file(fleet: LocalFleet) -> None:
-    operator = start_fleet_with_conflict(fleet)
-    operator.run_command("resend", ORDER, "--node", "source")
-    fleet.nodes["station"].stop()
-    source = fleet.nodes["source"]
-    source.send_files("--file-id", "unrelated", "-", input="contents")
-    source.run_client("cancel", f"{TENANT}/unrelated")
-    deletion_id = operator.queue_command("cancel", f"{TENANT}/unrelated", "--node", "source")
-    operator.ground.stop()
-    operator.ground.binary = UNGUARDED_BINARY
+    operator.ground.binary = None
     fleet.start_nodes()
-    assert "cancelled" in operator.run_command("result", deletion_id).stdout
+    wait_until(lambda: operator.get_command(deletion_id))
+    operator.run_command("result", resend_id, exit_code=3)
+    operator.run_command("result", deletion_id, exit_code=6)
+    assert get_state(fleet) == "conflict"
 
 
 def test_product_cancellation_keeps_the_resent_copy(fleet: LocalFleet) -> None:

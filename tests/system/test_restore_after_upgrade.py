@@ -1,49 +1,40 @@
-"""`rsync -a --delete` restores a store of the previous release in place after its upgrade."""
+"""`rsync -a --delete` restores a store of an earlier release in place after its migration."""
 
 import subprocess
 
-from local_fleet import PREVIOUS_BINARY, TENANT, LocalFleet, run_crossflow, wait_until
-from test_store_identity import send_file
-from test_store_restore import assert_unresolved, needs_previous_release
+from legacy_site import create_site
+from local_fleet import TENANT
 from unix_users import SERVICE_ID, needs_other_users
 
 RSYNC_COMMAND = ["rsync", "-aH", "--delete"]
 
 
-def release_with_previous_version(fleet: LocalFleet) -> None:
-    """Leaves the ground node stopped."""
-    fleet.add_chain()
-    ground = fleet.nodes["ground"]
-    ground.binary = PREVIOUS_BINARY
-    fleet.start_nodes()
-    send_file(fleet, "scene", "--wait")
-    ground.stop()
-    ground.binary = None
+def test_restore_of_a_backup_from_before_the_migration_gives_no_receipt_for_an_absent_file():
+    with create_site("1357db8") as site:
+        site.release_files("scene")
+        site.stop_nodes()
+        store, backup = site.fleet.store_directory, site.directory / "backup"
+        subprocess.run([*RSYNC_COMMAND, f"--exclude=/{TENANT}/scene", f"{store}/", backup], check=True)
+        site.upgrade_nodes()
+        site.stop_nodes()
+        subprocess.run([*RSYNC_COMMAND, f"{backup}/", store], check=True)
+        site.start_upgraded_nodes()
+        site.send_file("scene")
+        site.wait_for_fault("format 2")
+        site.ground.stop()
+        for path in site.directory.glob("catalog-*"):
+            path.unlink()
+        site.ground.start()
+        site.adopt_stores()
+        site.wait_for_fault(f"{TENANT}/scene", "publication")
+        assert site.get_state("scene") != "acknowledged"
 
 
-@needs_previous_release
-def test_restore_of_a_backup_without_an_origin_gives_no_receipt_for_an_absent_file(fleet: LocalFleet) -> None:
-    release_with_previous_version(fleet)
-    backup, ground = fleet.directory / "backup", fleet.nodes["ground"]
-    subprocess.run([*RSYNC_COMMAND, f"--exclude=/{TENANT}/scene", f"{fleet.store_directory}/", backup], check=True)
-    ground.start()
-    # rsync compares whole seconds. The second update of `origin` shows that the check before it has ended.
-    origin_path = fleet.store_directory / ".crossflow/origin"
-    previous_time = (backup / ".crossflow/format").stat().st_mtime
-    for _ in range(2):
-        wait_until(lambda: origin_path.exists() and origin_path.stat().st_mtime > previous_time + 1)
-        previous_time = origin_path.stat().st_mtime
-    ground.stop()
-    subprocess.run([*RSYNC_COMMAND, f"{backup}/", fleet.store_directory], check=True)
-    ground.start()
-    assert_unresolved(fleet, "scene")
-
-
-@needs_previous_release
 @needs_other_users
-def test_origin_that_root_creates_belongs_to_the_owner_of_the_store(fleet: LocalFleet) -> None:
-    """Only its owner can update the modification time by which a restore is recognized."""
-    release_with_previous_version(fleet)
-    subprocess.run(["chown", "-R", str(SERVICE_ID), fleet.store_directory], check=True)
-    run_crossflow("usage", "--store", fleet.store_directory)
-    assert (fleet.store_directory / ".crossflow/origin").stat().st_uid == SERVICE_ID
+def test_directories_that_root_creates_belong_to_the_owner_of_the_store():
+    with create_site("1357db8") as site:
+        site.release_files("scene")
+        site.stop_nodes()
+        subprocess.run(["chown", "-R", str(SERVICE_ID), site.fleet.store_directory], check=True)
+        site.migrate_stores()
+        assert {path.stat().st_uid for path in site.state_directory.rglob("*") if path.is_dir()} == {SERVICE_ID}

@@ -2,8 +2,7 @@
 
 import pytest
 from local_fleet import PREVIOUS_BINARY, TENANT, LocalFleet, link_nodes, run_crossflow, wait_until
-from test_store_identity import list_released_ids, send_file
-from test_store_restore import needs_previous_release
+from test_store_identity import send_file
 
 
 def assert_added_chain_delivers(fleet: LocalFleet) -> None:
@@ -15,13 +14,12 @@ def assert_added_chain_delivers(fleet: LocalFleet) -> None:
     for node in added_source, station, added_ground:
         node.start()
     added_source.send_files("--file-id", "scene", "-", input="scene")
-    wait_until(lambda: "store" in added_ground.get_faults() or "scene" in list_released_ids(fleet.store_directory))
-    assert "scene" in list_released_ids(fleet.store_directory), added_ground.get_faults()
+    wait_until((fleet.store_directory / TENANT / "scene").exists)
 
 
-@needs_previous_release
+@pytest.mark.skipif(not PREVIOUS_BINARY.exists(), reason="run scripts/build-released.sh")
 @pytest.mark.parametrize("has_cancellation", [False, True])
-def test_added_ground_node_accepts_the_store_after_a_cancellation(fleet: LocalFleet, has_cancellation: bool) -> None:
+def test_added_ground_node_migrates_the_store_after_a_cancellation(fleet: LocalFleet, has_cancellation: bool) -> None:
     source = fleet.add_chain()
     fleet.nodes["ground"].binary = PREVIOUS_BINARY
     source.start()

@@ -5,6 +5,7 @@
 #include "cli/common/exit_code.hpp"
 #include "cli/ground/fleet_options.hpp"
 #include "cli/ground/ground_commands.hpp"
+#include "ground/service/migration_command.hpp"
 
 namespace crossflow {
 namespace {
@@ -19,6 +20,8 @@ struct StoreOptions {
   bool may_create = false;
   std::string outcome;
   std::vector<std::string> files;
+  std::string configuration_path;
+  MigrationOptions migration;
 };
 
 Result<Json> parse_array_field(const std::string& response, const char* name) {
@@ -122,6 +125,16 @@ void add_store_commands(CLI::App& app, int& exit_code) {
       ->required()
       ->check(CLI::IsMember({"published", "lost"}));
   resolve->add_option("file", options->files, "TENANT/FILE_ID")->required();
+
+  CLI::App* const migrate = store->add_subcommand("migrate", "Move the ledgers of an earlier version into the catalog");
+  migrate->add_option("--config", options->configuration_path, "A ground node's configuration")->required();
+  migrate->add_flag("--dry-run", options->migration.is_dry_run, "Only check and count the records");
+  CLI::Option* const adoption =
+      migrate->add_flag("--adopt", options->migration.is_adoption, "Accept restored, incomplete or foreign stores");
+  migrate->add_flag("--create", options->migration.may_create, "Also accept an empty location")->needs(adoption);
+  migrate->callback([options, &exit_code] {
+    exit_code = report_result(run_migrate_command(options->configuration_path, options->migration));
+  });
 }
 
 }  // namespace crossflow

@@ -87,15 +87,18 @@ StoreCheckpointReplica::StoreCheckpointReplica(Role role, std::string directory,
   errors_.record_failure(load_file());
 }
 
-Result<> StoreCheckpointReplica::load_file() {
-  ASSIGN_OR_RETURN(const Bytes contents, read_whole_file(file_system_, directory_ + kFileName));
+Result<KnownStores> load_known_stores(FileSystem& file_system, const std::string& directory) {
+  ASSIGN_OR_RETURN(const Bytes contents, read_whole_file(file_system, directory + kFileName));
   const auto file = fleet::decode_message<fleet::KnownStoresFile>(contents);
   // A damaged head would spread, and stop every ground node.
   if (!file || file->hash() != compute_short_hash(as_byte_view(file->stores()))) {
-    return make_error(ErrorCode::Corrupt, "{}{} is damaged; the neighbors replace it", directory_, kFileName);
+    return make_error(ErrorCode::Corrupt, "{}{} is damaged; the neighbors replace it", directory, kFileName);
   }
-  ASSIGN_OR_RETURN(stores_,
-                   fleet::decode_message<fleet::KnownStores>(as_byte_view(file->stores())).and_then(read_stores));
+  return fleet::decode_message<fleet::KnownStores>(as_byte_view(file->stores())).and_then(read_stores);
+}
+
+Result<> StoreCheckpointReplica::load_file() {
+  ASSIGN_OR_RETURN(stores_, load_known_stores(file_system_, directory_));
   return {};
 }
 

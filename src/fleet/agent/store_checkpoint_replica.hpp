@@ -14,6 +14,9 @@ namespace fleet {
 class KnownStores;
 }
 
+/// Reads what a replica has saved in `directory`. Fails with NotFound if it has saved nothing.
+Result<KnownStores> load_known_stores(FileSystem& file_system, const std::string& directory);
+
 /// Runs on the node's thread. A session starts with all that a node knows, and continues with differences.
 class StoreCheckpointReplica {
  public:

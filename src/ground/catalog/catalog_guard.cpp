@@ -1,5 +1,6 @@
 #include "ground/catalog/catalog_guard.hpp"
 
+#include <numeric>
 #include <utility>
 
 #include "ground/catalog/session_closer.hpp"
@@ -113,6 +114,7 @@ KnownStores CatalogGuard::combine_known_stores() const {
 }
 
 Result<> CatalogGuard::prepare_database(const KnownStores& known, WallTime now, bool is_adoption) {
+  if (settings_.migrate_stores && !is_adoption) RETURN_IF_ERROR(settings_.migrate_stores(known, false, false));
   ASSIGN_OR_RETURN(const bool exists, settings_.find_database ? settings_.find_database() : true);
   if (exists) return {};
   const Result<> result = is_adoption ? Result<>() : recovery_.check_new_stores(known, now);
@@ -324,9 +326,16 @@ Result<std::vector<std::string>> CatalogGuard::adopt_stores(std::optional<std::s
   const KnownStores known = combine_known_stores();
   const WallTime now = wall_time_;
   lock.unlock();
+  ASSIGN_OR_RETURN(const bool is_migrated, settings_.migrate_stores
+                                               ? settings_.migrate_stores(known, /*is_adoption=*/true, may_create)
+                                               : false);
   RETURN_IF_ERROR(prepare_database(known, now, /*is_adoption=*/true));
-  ASSIGN_OR_RETURN(const auto indices,
+  ASSIGN_OR_RETURN(auto indices,
                    recovery_.adopt_stores(store_index, may_create, known, now, settings_.challenge_duration));
+  if (is_migrated) {
+    indices.resize(slots_.size());
+    std::iota(indices.begin(), indices.end(), 0);
+  }
   RETURN_IF_ERROR(refresh_state());
   open_lock.unlock();
   std::vector<std::string> locations;

@@ -13,6 +13,9 @@ struct CatalogSettings {
   /// Both are optional. An absent database is created only for a new fleet, or for an adoption.
   std::function<Result<bool>()> find_database;
   std::function<Result<>(bool is_adoption)> create_database;
+  /// Optional. Precedes each use of the catalog, and fails until the stores of an earlier version are migrated into it.
+  /// Returns true if the call has finished that.
+  std::function<Result<bool>(const KnownStores& known, bool is_adoption, bool may_create)> migrate_stores;
   /// Monotonic. No invariant depends on it.
   Clock read_clock = TimePoint::clock::now;
   /// Another node's session is closed once it has blocked a file for this long.

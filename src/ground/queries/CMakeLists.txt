@@ -1,1 +1,1 @@
-crossflow_add_module(queries crossflow_catalog crossflow_client crossflow_pages_common)
+crossflow_add_module(queries crossflow_log_cursors crossflow_client crossflow_pages_common)

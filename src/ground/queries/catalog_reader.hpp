@@ -67,6 +67,7 @@ class CatalogReader {
   /// Differs between the catalogs of two fleets.
   [[nodiscard]] std::int64_t get_lineage_id() const { return lineage_id_; }
   [[nodiscard]] const StoreLocations& get_store_locations() const { return locations_; }
+  [[nodiscard]] Result<BlobStore*> get_first_store() const { return stores_->get_store(locations_.begin()->second); }
 
  private:
   CatalogReader(Database& database, StoreSet& stores) : database_(&database), stores_(&stores) {}

@@ -20,8 +20,10 @@ Result<Cursor> parse_cursor(std::string_view text, const auto& is_valid) {
                     "the cursor is damaged, or belongs to another kind of listing or store");
 }
 
-/// Also applies the start time of `query`.
-Result<cursors::LogCursor> parse_log_cursor(const ReleaseQuery& query);
+/// Also applies the start time of `query`. Only the cursor of an earlier version needs `first_store`.
+Result<cursors::LogCursor> parse_log_cursor(const ReleaseQuery& query, BlobStore& first_store);
+/// Moves `position` before the releases that follow `retained_sequence`, because they may have been renumbered.
+void limit_position(cursors::LogCursor::Position& position, std::int64_t retained_sequence);
 /// `listed` is the release that `cursor` has passed last.
 bool is_selected(const ListedRelease& listed, const cursors::LogCursor& cursor, const ReleaseFilter& filter);
 

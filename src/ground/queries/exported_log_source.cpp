@@ -164,7 +164,7 @@ class ExportedLogSource final : public ReleaseSource {
 
   /// Its cursors are interchangeable with those of a catalog.
   Result<ReleasePage> read_log_page(const ReleaseQuery& query) {
-    ASSIGN_OR_RETURN(cursors::LogCursor cursor, parse_log_cursor(query));
+    ASSIGN_OR_RETURN(cursors::LogCursor cursor, parse_log_cursor(query, *store_));
     RETURN_IF_ERROR(read_head());
     ReleasePage page{.cursor = query.cursor};
     const bool has_same_lineage = cursor.lineage_id() == head_.lineage_id();
@@ -173,10 +173,8 @@ class ExportedLogSource final : public ReleaseSource {
     if (!has_same_lineage) positions.clear();
     for (auto& [tenant, position] : positions) {
       if (cursor.epoch() < head_.epoch())
-        position.set_sequence(
-            tenant != tenant_
-                ? 0
-                : std::min(position.sequence(), find_retained_sequence(head_, cursor.lineage_id(), cursor.epoch())));
+        limit_position(position,
+                       tenant != tenant_ ? 0 : find_retained_sequence(head_, cursor.lineage_id(), cursor.epoch()));
     }
     cursor.set_lineage_id(head_.lineage_id());
     cursor.set_epoch(std::max<std::int64_t>(head_.epoch(), 1));

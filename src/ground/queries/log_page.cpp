@@ -1,6 +1,7 @@
 // Lists releases in the order of their tenants' logs.
 #include "ground/queries/cursor_text.hpp"
 #include "ground/queries/release_query.hpp"
+#include "migration/log_cursors/legacy_cursor.hpp"
 
 namespace crossflow {
 namespace {
@@ -18,7 +19,7 @@ Result<> advance_epoch(const CatalogReader& catalog, const std::optional<std::st
   } else if (cursor.epoch() < catalog.get_epoch()) {
     for (auto& [tenant, position] : *cursor.mutable_positions()) {
       if (selected_tenant && tenant != *selected_tenant) {
-        position.set_sequence(0);
+        limit_position(position, 0);
         continue;
       }
       ASSIGN_OR_RETURN(const auto rows,
@@ -26,7 +27,7 @@ Result<> advance_epoch(const CatalogReader& catalog, const std::optional<std::st
                                           " LEFT JOIN cursor_limits ON tenant = $1"
                                           " AND cursor_limits.epoch = epochs.epoch WHERE epochs.epoch > $2",
                                           {tenant, cursor.epoch()}}));
-      position.set_sequence(std::min(position.sequence(), rows[0][0].get_integer()));
+      limit_position(position, rows[0][0].get_integer());
     }
   }
   cursor.set_lineage_id(catalog.get_lineage_id());
@@ -58,16 +59,44 @@ Result<std::map<std::string, std::size_t>> count_unread_releases(const CatalogRe
   return counts;
 }
 
+Result<LogCursor> convert_cursor(const ReleaseQuery& query, BlobStore& first_store) {
+  LogCursor cursor;
+  ASSIGN_OR_RETURN(const auto tenants, list_cursor_tenants(query.cursor));
+  for (const std::string& tenant : tenants) {
+    if (tenant != query.filter.tenant.value_or(tenant)) continue;
+    ASSIGN_OR_RETURN(const PassedReleases passed, convert_legacy_cursor(first_store, query.cursor, tenant));
+    if (passed.bounds.empty()) continue;
+    cursor.set_lineage_id(passed.lineage_id);
+    cursor.set_epoch(passed.epoch);
+    LogCursor::Position& position = (*cursor.mutable_positions())[tenant];
+    const bool has_prefix = passed.bounds[0] == 1;
+    position.set_sequence(has_prefix ? passed.bounds[1] : 0);
+    position.mutable_passed_bounds()->Add(passed.bounds.begin() + (has_prefix ? 2 : 0), passed.bounds.end());
+  }
+  return cursor;
+}
+
 }  // namespace
 
-Result<LogCursor> parse_log_cursor(const ReleaseQuery& query) {
+void limit_position(LogCursor::Position& position, std::int64_t retained_sequence) {
+  position.set_sequence(std::min(position.sequence(), retained_sequence));
+  if (!position.passed_bounds().empty() && *position.passed_bounds().rbegin() > retained_sequence)
+    position.clear_passed_bounds();
+}
+
+Result<LogCursor> parse_log_cursor(const ReleaseQuery& query, BlobStore& first_store) {
   if (query.filter.period.end_time != WallTime::max())
     return make_error(ErrorCode::InvalidArgument, "a listing in the order of the log cannot have an end time");
+  if (query.cursor.starts_with('{')) return convert_cursor(query, first_store);
   ASSIGN_OR_RETURN(LogCursor cursor, parse_cursor<LogCursor>(query.cursor, [](const LogCursor& parsed) {
                      return parsed.epoch() > 0 && std::ranges::all_of(parsed.positions(), [](const auto& entry) {
                               return entry.second.sequence() >= 0;
                             });
                    }));
+  for (auto& [tenant, position] : *cursor.mutable_positions()) {
+    if (!position.passed_bounds().empty() && *position.passed_bounds().rbegin() <= position.sequence())
+      position.clear_passed_bounds();
+  }
   // An age such as 1h gives a later time in each run, which must not skip what has arrived between the runs.
   const std::int64_t start_time = to_unix_microseconds(query.filter.period.start_time);
   if (query.cursor.empty() || (start_time > 0 && start_time < cursor.start_time())) cursor.set_start_time(start_time);
@@ -79,6 +108,9 @@ bool is_selected(const ListedRelease& listed, const LogCursor& cursor, const Rel
   if (!listed.record.release || listed.outcome == FileOutcome::Lost) return false;
   const ReleaseInfo& release = *listed.record.release;
   const LogCursor::Position& position = cursor.positions().at(listed.record.key.file.tenant);
+  const auto& bounds = position.passed_bounds();
+  const auto bound = std::ranges::lower_bound(bounds, position.sequence());
+  if (bound != bounds.end() && (*bound == position.sequence() || (bound - bounds.begin()) % 2 == 1)) return false;
   const bool precedes_start = position.sequence() <= position.start_sequence() &&
                               to_unix_microseconds(release.release_time) < cursor.start_time();
   return !precedes_start && filter.matches_attributes(release);
@@ -86,7 +118,8 @@ bool is_selected(const ListedRelease& listed, const LogCursor& cursor, const Rel
 
 Result<ReleasePage> read_log_page(const CatalogReader& catalog, const ReleaseQuery& query) {
   const ReleaseFilter& filter = query.filter;
-  ASSIGN_OR_RETURN(LogCursor cursor, parse_log_cursor(query));
+  ASSIGN_OR_RETURN(BlobStore* const first_store, catalog.get_first_store());
+  ASSIGN_OR_RETURN(LogCursor cursor, parse_log_cursor(query, *first_store));
   RETURN_IF_ERROR(advance_epoch(catalog, filter.tenant, cursor));
   ASSIGN_OR_RETURN(const auto tenants, catalog.select_tenants(filter.tenant));
   ASSIGN_OR_RETURN(const auto unread_counts, count_unread_releases(catalog, cursor, tenants));

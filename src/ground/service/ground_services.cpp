@@ -2,6 +2,7 @@
 
 #include "fleet/telemetry/telemetry_reporter.hpp"
 #include "ground/service/ground_operations.hpp"
+#include "ground/service/migration_command.hpp"
 #include "ground/service/store_locations.hpp"
 #include "ground/service/store_routes.hpp"
 #include "node/ground/ground_node.hpp"
@@ -52,7 +53,8 @@ Result<std::unique_ptr<RoleService>> open_station_service(const RoleEnvironment&
 Result<std::unique_ptr<RoleService>> open_ground_service(const RoleEnvironment& environment,
                                                          std::unique_ptr<ReceiverObserver> observer) {
   auto service = std::make_unique<GroundService>(environment.tasks);
-  ASSIGN_OR_RETURN(const GroundStores stores, configure_stores(environment.configuration));
+  ASSIGN_OR_RETURN(GroundStores stores, configure_stores(environment.configuration));
+  enable_migration(*stores.catalog, environment.configuration, environment.node.credentials);
   service->observer = std::move(observer);
   ASSIGN_OR_RETURN(auto node, GroundNode::open(environment.configuration.node, environment.node, stores,
                                                service->observer.get(), TimePoint::clock::now()));

@@ -1,0 +1,1 @@
+crossflow_add_module(log_cursors crossflow_catalog)

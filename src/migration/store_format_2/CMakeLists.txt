@@ -1,0 +1,1 @@
+crossflow_add_module(store_format_2 crossflow_delivery crossflow_log_cursors)
