@@ -174,7 +174,7 @@ void Lane::seal_datagrams(const SendJob& job, SendBuffer& buffer) {
       seal_deferred_runs(*item.key, runs.first(item.size), mixture_buffers_, writer);
       runs = runs.subspan(item.size);
     } else {
-      std::ranges::copy(bytes.first(item.size), writer.append_datagram(item.size).begin());
+      std::memcpy(writer.append_datagram(item.size).data(), bytes.data(), item.size);
       bytes = bytes.subspan(item.size);
     }
   }

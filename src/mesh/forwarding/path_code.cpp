@@ -8,7 +8,7 @@ namespace {
 SymbolBatch copy_batch(const SymbolBatch& batch) {
   SymbolBatch copy{batch.header};
   for (const Symbol& symbol : batch.symbols)
-    std::ranges::copy(symbol.get_bytes(), copy.symbols.emplace_back(symbol.size()).data());
+    std::copy_n(symbol.data(), symbol.size(), copy.symbols.emplace_back(symbol.size()).data());
   return copy;
 }
 

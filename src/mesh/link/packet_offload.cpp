@@ -1,6 +1,7 @@
 #include "mesh/link/packet_offload.hpp"
 
 #include <algorithm>
+#include <cstring>
 #include <utility>
 
 #include "base/wire/little_endian.hpp"
@@ -88,7 +89,7 @@ void seal_run(PacketCipher& cipher, const OutgoingRun& run, DatagramWriter& writ
       // A symbol that stores nothing keeps the size of its datagram (see SymbolFormat).
       const std::size_t stored_bytes = std::min(symbol.size(), run.datagram_bytes - kFramingBytes);
       std::uint8_t* plaintext = symbol.data() - kDataHeaderBytes;
-      std::ranges::copy(header, plaintext);
+      std::memcpy(plaintext, header.data(), header.size());
       seal_packet(cipher, PacketType::Data, number, {plaintext, kDataHeaderBytes + stored_bytes},
                   writer.append_datagram(run.datagram_bytes));
     }
@@ -146,7 +147,7 @@ bool DataPacketDecryptor::decrypt_packet(PacketCipher& cipher, std::uint64_t hig
     if (!cipher.open(number | kSecondNonceBit, ciphertext, datagram.first(kFramingBytes).subspan(kSealedPrefixBytes),
                      encoded.data()))
       return false;
-    if (!takes_holder) std::ranges::copy(ciphertext, symbol.data());
+    if (!takes_holder) std::memcpy(symbol.data(), ciphertext.data(), ciphertext.size());
   } else {
     std::uint8_t* plaintext = symbol.data() - kDataHeaderBytes;
     if (!cipher.open(number, datagram.first(kSealedPrefixBytes), datagram.subspan(kSealedPrefixBytes), plaintext))

@@ -2,8 +2,8 @@
 // (docs/link-protocol.md).
 #pragma once
 
-#include <algorithm>
 #include <array>
+#include <cstring>
 #include <memory>
 #include <optional>
 
@@ -66,7 +66,8 @@ class DatagramWriter {
   virtual MutableByteView append_datagram(std::size_t size) = 0;
   /// Appends the block of a run's input. An override need not copy it.
   virtual void append_block(ByteView datagram) {
-    std::ranges::copy(datagram, append_datagram(datagram.size()).begin());
+    // With GCC 12, std::ranges::copy() copies single bytes from a const range (journal/packet-lanes.md).
+    std::memcpy(append_datagram(datagram.size()).data(), datagram.data(), datagram.size());
   }
 };
 

@@ -70,7 +70,7 @@ class ChecksumCipher final : public PacketCipher {
 
   void seal(std::uint64_t packet_number, ByteView associated, ByteView plaintext, std::uint8_t* output) override {
     const Tag tag = compute_tag(packet_number, associated, plaintext);
-    if (output != plaintext.data()) std::ranges::copy(plaintext, output);
+    if (output != plaintext.data()) std::copy_n(plaintext.data(), plaintext.size(), output);
     std::memcpy(output + plaintext.size(), tag.data(), kPacketTagBytes);
   }
 
@@ -78,7 +78,7 @@ class ChecksumCipher final : public PacketCipher {
     if (sealed.size() < kPacketTagBytes) return false;
     const ByteView plaintext = sealed.first(sealed.size() - kPacketTagBytes);
     const Tag tag = compute_tag(packet_number, associated, plaintext);
-    if (output != plaintext.data()) std::ranges::copy(plaintext, output);
+    if (output != plaintext.data()) std::copy_n(plaintext.data(), plaintext.size(), output);
     return std::memcmp(sealed.data() + plaintext.size(), tag.data(), kPacketTagBytes) == 0;
   }
 
