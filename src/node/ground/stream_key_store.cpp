@@ -203,13 +203,16 @@ void StreamKeyStore::adopt_ring(Ring ring, TimePoint now) {
 }
 
 bool StreamKeyStore::exclude_revoked_holders(Ring& ring) const {
-  const int excluded_count = ring.excluded_ids_size();
+  const auto is_new_revocation = [&](NodeId id) {
+    return credentials_.is_revoked(id) && !contains_id(ring.excluded_ids(), id);
+  };
+  if (std::none_of(ring.holder_ids().begin(), ring.holder_ids().end(), is_new_revocation)) return false;
+  ring.clear_excluded_ids();  // The revoked key may have listed innocent nodes.
   for (const NodeId id : ring.holder_ids()) {
-    if (credentials_.is_revoked(id) && !contains_id(ring.excluded_ids(), id)) ring.add_excluded_ids(id);
+    if (credentials_.is_revoked(id)) ring.add_excluded_ids(id);
   }
-  erase_elements(*ring.mutable_members(),
-                 [&](const Member& member) { return contains_id(ring.excluded_ids(), member.id()); });
-  return ring.excluded_ids_size() > excluded_count;
+  erase_elements(*ring.mutable_members(), [&](const Member& member) { return credentials_.is_revoked(member.id()); });
+  return true;
 }
 
 void StreamKeyStore::update_membership(Ring& ring) {

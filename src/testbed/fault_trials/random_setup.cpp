@@ -42,7 +42,8 @@ class SetupGenerator {
   void vary_settings(SimulationSetup& setup) {
     const auto segment_bytes = random_.draw_element<std::uint64_t>({16 << 10, 64 << 10, 64 << 10, 8 << 20});
     RandomChoices key_random(derive_seed(scenario_.seed, 39));
-    const auto key_period = key_random.draw_element<Duration>({2s, 10s, 24h});
+    // A stream cannot arrive if its key is erased sooner than its header crosses the fleet.
+    const auto key_period = key_random.draw_element<Duration>({5s, 10s, 24h});
     const bool has_installation_key = key_random.draw_event(0.8);
     for (HostSettings& host : setup.hosts) {
       host.node.stream_key_period = key_period;

@@ -65,6 +65,7 @@ FuzzTargets make_fuzz_targets() {
   add_api_targets(targets);
   add_store_targets(targets);
   add_stream_target(targets);
+  add_stream_key_targets(targets);
   add_operations_targets(targets);
   add_peer_targets(targets);
   return targets;

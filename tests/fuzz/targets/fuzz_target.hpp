@@ -36,6 +36,7 @@ void add_file_targets(FuzzTargets& targets);
 void add_api_targets(FuzzTargets& targets);
 void add_store_targets(FuzzTargets& targets);
 void add_stream_target(FuzzTargets& targets);
+void add_stream_key_targets(FuzzTargets& targets);
 void add_operations_targets(FuzzTargets& targets);
 void add_peer_targets(FuzzTargets& targets);
 

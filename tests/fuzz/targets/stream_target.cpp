@@ -7,7 +7,7 @@
 #include "tests/fuzz/targets/fuzz_host.hpp"
 #include "tests/fuzz/targets/fuzz_target.hpp"
 #include "transfer/format/status_format.pb.h"
-#include "transfer/format/stream_header.hpp"
+#include "transfer/format/stream_envelope.hpp"
 #include "transfer/ground/receiver.hpp"
 
 namespace crossflow {
@@ -37,7 +37,11 @@ std::optional<DataHeader> mutate_batch_header(BatchHeader header, MessageMutator
 
 class FaultySource {
  public:
-  explicit FaultySource(MessageMutator& mutator) : mutator_(mutator) {}
+  FaultySource(MessageMutator& mutator, bool is_encrypted) : mutator_(mutator) {
+    const StreamPrivateKey ground_key{{0, 1}};
+    receiver_.set_stream_keys({{derive_public_key(ground_key), ground_key}}, /*is_complete=*/true, now_);
+    if (is_encrypted) sealer_ = require_value(StreamSealer::create({{0, 2}}, derive_public_key(ground_key)));
+  }
 
   /// Returns whether the file was released.
   bool send_file(Segmentation segmentation) {
@@ -51,7 +55,7 @@ class FaultySource {
 
     const DeliveryKey key{{"tenant", std::to_string(contents.size())}, compute_sha256(encoded_manifest)};
     for (std::uint32_t index = 0; index < segments.size(); ++index, encoded_manifest.clear()) {
-      Bytes stream = make_mutated_header({.key = key,
+      const StreamHeader header{.key = key,
                                           .source_id = 1,
                                           .source_name = "node-0",
                                           .accept_time = kStartTime,
@@ -59,11 +63,18 @@ class FaultySource {
                                           .segment_index = index,
                                           .segment_hash = manifest.get_segment_hash(index),
                                           .generation_size = kGenerationSize,
-                                          .manifest_bytes = static_cast<std::uint32_t>(encoded_manifest.size())},
-                                         mutator_);
+                                          .manifest_bytes = static_cast<std::uint32_t>(encoded_manifest.size())};
+      Bytes stream = make_mutated_header(header, mutator_);
+      std::optional<StreamCipher> cipher;
+      if (sealer_ && stream.size() < kSymbolBytes * kGenerationSize) {
+        stream = sealer_->seal_envelope(stream);
+        mutator_.mutate_message(stream);
+        cipher.emplace(sealer_->get_keys(), stream, header, kSymbolBytes);
+      }
       const std::uint64_t stream_id = compute_stream_id(stream);
       stream.insert(stream.end(), encoded_manifest.begin(), encoded_manifest.end());
       stream.insert(stream.end(), segments[index].begin(), segments[index].end());
+      if (cipher) encrypt_stream(*cipher, stream);
       stream.resize(divide_rounding_up(stream.size(), kSymbolBytes) * kSymbolBytes);
       send_stream(stream_id, stream);
     }
@@ -82,6 +93,15 @@ class FaultySource {
   }
 
  private:
+  static void encrypt_stream(const StreamCipher& cipher, Bytes& stream) {
+    constexpr std::size_t kGenerationBytes = kGenerationSize * kSymbolBytes;
+    for (std::size_t offset = 0; offset < stream.size(); offset += kGenerationBytes) {
+      stream.insert(stream.begin() + static_cast<std::ptrdiff_t>(offset), kSyntheticIvBytes, 0);
+      const MutableByteView rest = MutableByteView(stream).subspan(offset);
+      cipher.encrypt_generation(offset / kGenerationBytes, {rest.first(std::min(rest.size(), kGenerationBytes))});
+    }
+  }
+
   /// Generation 1 arrives before the header, and again after it.
   void send_stream(std::uint64_t stream_id, ByteView stream) {
     const std::vector<ByteView> generations = split_buffer(stream, kGenerationSize * kSymbolBytes);
@@ -109,6 +129,7 @@ class FaultySource {
   }
 
   MessageMutator& mutator_;
+  std::shared_ptr<const StreamSealer> sealer_;
   TimePoint now_;
   FuzzHost host_{0, Role::Ground};
   std::unique_ptr<DeliveryStore> store_ = require_value(open_directory_store(*host_.file_system, "store", {}));
@@ -122,8 +143,8 @@ class FaultySource {
                      now_};
 };
 
-bool run_stream_script(MessageMutator& mutator) {
-  FaultySource source(mutator);
+bool run_stream_script(bool is_encrypted, MessageMutator& mutator) {
+  FaultySource source(mutator, is_encrypted);
   const bool is_small_file_released = source.send_file({3'000, 4096});
   const bool is_large_file_released = source.send_file({7'000, 4096});
   source.advance_time(24h);  // Incomplete streams expire.
@@ -133,7 +154,8 @@ bool run_stream_script(MessageMutator& mutator) {
 }  // namespace
 
 void add_stream_target(FuzzTargets& targets) {
-  targets.push_back(make_script_target("segment_streams", /*max_skip_count=*/11, run_stream_script));
+  targets.push_back(make_script_target("segment_streams", /*max_skip_count=*/11, std::bind_front(run_stream_script, false)));
+  targets.push_back(make_script_target("encrypted_streams", /*max_skip_count=*/11, std::bind_front(run_stream_script, true)));
 }
 
 }  // namespace crossflow
