@@ -112,8 +112,7 @@ void StreamKeyStore::load_file() {
   auto state = read_key_file(file_system_, directory_ + kFileName).and_then(parse_protobuf<key_ring::State>);
   if (state && state->certificate() != as_string_view(credentials_.get_certificate()))
     state = make_error(ErrorCode::NotFound, "the keys are those of another certificate");
-  wrapping_key_ = state ? to_key<StreamPrivateKey>(state->wrapping_key()) : generate_key();
-  public_wrapping_key_ = derive_public_key(wrapping_key_);
+  set_wrapping_key(state ? to_key<StreamPrivateKey>(state->wrapping_key()) : generate_key());
   if (!state) return;
   ring_ = state->ring();
   for (const std::string& field : state->private_keys()) {
@@ -225,7 +224,7 @@ void StreamKeyStore::update_membership(Ring& ring) {
   add_holder(ring, id);
 
   StreamOpener opener;
-  opener.set_private_keys({{public_wrapping_key_, wrapping_key_}});
+  opener.set_private_keys({{to_key<StreamPublicKey>(public_wrapping_key_.body()), wrapping_key_}});
   bool has_envelope = false;
   for (const KeyCopy& copy : member.copies()) {
     has_envelope |= !copy.envelope().empty();
@@ -235,10 +234,9 @@ void StreamKeyStore::update_membership(Ring& ring) {
     private_keys_[derive_public_key(key)] = key;
   }
   // The envelopes stay in the catalog's backups and logs, where nothing can open them any more.
-  if (has_envelope) public_wrapping_key_ = derive_public_key(wrapping_key_ = generate_key());
+  if (has_envelope) set_wrapping_key(generate_key());
   needs_save_ |= has_envelope;
-  if (member.wrapping_key().body() != to_field(public_wrapping_key_))
-    *member.mutable_wrapping_key() = sign_body(credentials_, SignaturePurpose::WrappingKey, public_wrapping_key_);
+  *member.mutable_wrapping_key() = public_wrapping_key_;
   member.clear_copies();  // distribute_keys() lists those that this node has.
 }
 
@@ -313,6 +311,11 @@ std::optional<AnnouncedKeys> StreamKeyStore::find_announced_keys() const {
   const std::int64_t start_s = std::clamp<std::int64_t>(ring_.daily().period_start_s(), 0, Duration::max() / 2s);
   // The daily key expires half a period before it is erased.
   return AnnouncedKeys{*daily_key, WallTime(start_s * 1s) + period_ * 3 / 2, *reserve_key};
+}
+
+void StreamKeyStore::set_wrapping_key(const StreamPrivateKey& key) {
+  wrapping_key_ = key;
+  public_wrapping_key_ = sign_body(credentials_, SignaturePurpose::WrappingKey, derive_public_key(key));
 }
 
 StreamPrivateKey StreamKeyStore::generate_key() {

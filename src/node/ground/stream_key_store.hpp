@@ -48,6 +48,7 @@ class StreamKeyStore {
   void replace_lost_keys(key_ring::Ring& ring, key_ring::Tier& tier, bool replaces_all, TimePoint now);
   void add_key(key_ring::Tier& tier, std::uint64_t period_number);
   void distribute_keys(key_ring::Ring& ring);
+  void set_wrapping_key(const StreamPrivateKey& key);
   StreamPrivateKey generate_key();
 
   std::shared_ptr<Database> database_;
@@ -62,7 +63,7 @@ class StreamKeyStore {
   bool is_row_current_ = false;
   TimePoint change_time_;
   StreamPrivateKey wrapping_key_{};
-  StreamPublicKey public_wrapping_key_{};
+  key_ring::Signed public_wrapping_key_;
   StreamPrivateKeys private_keys_;
   std::array<TimePoint, 2> earliest_rotation_times_{TimePoint::min(), TimePoint::min()};
   bool needs_save_ = false;

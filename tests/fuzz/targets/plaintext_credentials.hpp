@@ -8,8 +8,8 @@
 
 namespace crossflow {
 
-/// Packets are not encrypted and every tag is valid. Any fleet document counts as the operator's, and any stream keys as
-/// a ground node's. Receipts are verified.
+/// Packets are not encrypted and every tag is valid. Any fleet document counts as the operator's, and any stream keys
+/// as a ground node's. Receipts are verified.
 class PlaintextCredentials final : public CredentialsDecorator {
  public:
   explicit PlaintextCredentials(NodeIdentity identity)
@@ -18,7 +18,8 @@ class PlaintextCredentials final : public CredentialsDecorator {
   Result<NodeIdentity> verify(SignaturePurpose purpose, ByteView message, ByteView signature,
                               ByteView certificate) const override {
     Result<NodeIdentity> signer = CredentialsDecorator::verify(purpose, message, signature, certificate);
-    if (signer || (purpose != SignaturePurpose::FleetDocument && purpose != SignaturePurpose::StreamKeys)) return signer;
+    if (signer || (purpose != SignaturePurpose::FleetDocument && purpose != SignaturePurpose::StreamKeys))
+      return signer;
     return make_operator_credentials()->get_identity();
   }
 

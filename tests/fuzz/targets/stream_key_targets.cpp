@@ -46,8 +46,9 @@ void mutate_row(Database& database, const Credentials& signer, MessageMutator& m
 /// A faulty third node signs the mutated rings. After its revocation, the other two must agree on keys that both have.
 bool run_ring_script(MessageMutator& mutator) {
   SimulatedCatalog catalog;
-  CROSSFLOW_CHECK(
-      catalog.get_database().run_schema_script("CREATE TABLE documents (name TEXT PRIMARY KEY, body BYTEA)").has_value());
+  CROSSFLOW_CHECK(catalog.get_database()
+                      .run_schema_script("CREATE TABLE documents (name TEXT PRIMARY KEY, body BYTEA)")
+                      .has_value());
   std::deque<FuzzHost> hosts;
   std::deque<StreamKeyStore> stores;
   for (NodeId index = 0; index < 2; ++index) {
@@ -66,7 +67,8 @@ bool run_ring_script(MessageMutator& mutator) {
   for (const Duration interval : {0h, 0h, 0h, 24h, 1h, 24h}) refresh_keys(interval, /*is_mutated=*/true);
   for (FuzzHost& host : hosts) host.credentials.add_revoked(faulty.credentials.get_identity().id);
   for (int round = 0; round < 6; ++round) refresh_keys(StreamKeyStore::kCopyTimeout, /*is_mutated=*/false);
-  CROSSFLOW_CHECK(stores[0].find_announced_keys() && stores[0].find_announced_keys() == stores[1].find_announced_keys());
+  CROSSFLOW_CHECK(stores[0].find_announced_keys() &&
+                  stores[0].find_announced_keys() == stores[1].find_announced_keys());
   return true;
 }
 
@@ -77,8 +79,9 @@ void add_stream_key_targets(FuzzTargets& targets) {
   targets.push_back({"stream_envelope",
                      {require_value(StreamSealer::create({{0, 2}}, public_key))->seal_envelope(kMessage)},
                      open_envelope});
-  targets.push_back(make_text_target(
-      "installation_key", {format_installation_key(public_key) + format_installation_key(kGroundKey)}, parse_key_lines));
+  targets.push_back(make_text_target("installation_key",
+                                     {format_installation_key(public_key) + format_installation_key(kGroundKey)},
+                                     parse_key_lines));
   targets.push_back(make_script_target("stream_key_ring", /*max_skip_count=*/3, run_ring_script));
 }
 

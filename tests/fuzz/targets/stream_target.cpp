@@ -56,14 +56,14 @@ class FaultySource {
     const DeliveryKey key{{"tenant", std::to_string(contents.size())}, compute_sha256(encoded_manifest)};
     for (std::uint32_t index = 0; index < segments.size(); ++index, encoded_manifest.clear()) {
       const StreamHeader header{.key = key,
-                                          .source_id = 1,
-                                          .source_name = "node-0",
-                                          .accept_time = kStartTime,
-                                          .segmentation = segmentation,
-                                          .segment_index = index,
-                                          .segment_hash = manifest.get_segment_hash(index),
-                                          .generation_size = kGenerationSize,
-                                          .manifest_bytes = static_cast<std::uint32_t>(encoded_manifest.size())};
+                                .source_id = 1,
+                                .source_name = "node-0",
+                                .accept_time = kStartTime,
+                                .segmentation = segmentation,
+                                .segment_index = index,
+                                .segment_hash = manifest.get_segment_hash(index),
+                                .generation_size = kGenerationSize,
+                                .manifest_bytes = static_cast<std::uint32_t>(encoded_manifest.size())};
       Bytes stream = make_mutated_header(header, mutator_);
       std::optional<StreamCipher> cipher;
       if (sealer_ && stream.size() < kSymbolBytes * kGenerationSize) {
@@ -154,8 +154,10 @@ bool run_stream_script(bool is_encrypted, MessageMutator& mutator) {
 }  // namespace
 
 void add_stream_target(FuzzTargets& targets) {
-  targets.push_back(make_script_target("segment_streams", /*max_skip_count=*/11, std::bind_front(run_stream_script, false)));
-  targets.push_back(make_script_target("encrypted_streams", /*max_skip_count=*/11, std::bind_front(run_stream_script, true)));
+  targets.push_back(
+      make_script_target("segment_streams", /*max_skip_count=*/11, std::bind_front(run_stream_script, false)));
+  targets.push_back(
+      make_script_target("encrypted_streams", /*max_skip_count=*/11, std::bind_front(run_stream_script, true)));
 }
 
 }  // namespace crossflow
