@@ -1,1 +1,1 @@
-crossflow_add_benchmarks(storage crossflow_authority crossflow_releases crossflow_spool crossflow_simulated_disk)
+crossflow_add_benchmarks(storage crossflow_queries crossflow_spool crossflow_simulated_disk)

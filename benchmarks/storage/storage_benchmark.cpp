@@ -5,10 +5,9 @@
 #include <atomic>
 #include <thread>
 
-#include "ground/ledger/store_backends/open_store.hpp"
 #include "testbed/simulated_disk/simulated_disk.hpp"
 #include "testbed/simulator/omitted_content.hpp"
-#include "tests/support/storage_support.hpp"
+#include "tests/support/test_stores.hpp"
 
 namespace crossflow {
 namespace {
@@ -104,7 +103,7 @@ BENCHMARK(spool_large_file)->Apply(configure_benchmark);
 void release_small_files(benchmark::State& state) {
   constexpr std::size_t kFileCount = 8192;
   const TemporaryDirectory directory;
-  const auto store = require_value(open_delivery_store({directory.get_path()}, {}));
+  const auto store = create_local_store(directory.get_path());
   const Bytes content = generate_content(1, kSmallFileBytes);
   const ByteView pieces[] = {content};
   const ReleaseInfo release{.name = "name", .size = content.size(), .signature = Bytes(72), .certificate = Bytes(400)};
@@ -131,7 +130,7 @@ BENCHMARK(release_small_files)
 /// Writes one file of about 1 GB from symbols, and commits it.
 void release_large_file(benchmark::State& state) {
   const TemporaryDirectory directory;
-  const auto store = require_value(open_delivery_store({directory.get_path()}, {}));
+  const auto store = create_local_store(directory.get_path());
   const Bytes segment = generate_content(1, kSegmentBytes);
   const auto symbols = split_buffer<ByteView>(segment, kSymbolBytes);
   const StagedFile file{{make_key(0)}, kSegmentCount * kSegmentBytes, kSegmentBytes};
@@ -162,8 +161,8 @@ BENCHMARK(release_large_file)->ArgName("threads")->Arg(1)->Arg(4)->Apply(configu
 /// The cost of a file's progress records alone, up to the maximum number of segments.
 void stage_empty_segments(benchmark::State& state) {
   const TemporaryDirectory directory;
-  const auto store = require_value(
-      open_delivery_store({directory.get_path()}, {.content_handler = &select_content_handler(/*has_payload=*/false)}));
+  const auto store =
+      create_local_store(directory.get_path(), {.content_handler = &select_content_handler(/*has_payload=*/false)});
   const StagedFile file{{make_key(0)}, state.range(0) * kSegmentBytes, kSegmentBytes};
   for (auto _ : state) {
     for (std::uint32_t index = 0; index < file.get_segment_count(); ++index) {

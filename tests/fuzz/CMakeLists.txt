@@ -2,7 +2,7 @@ file(GLOB sources CONFIGURE_DEPENDS targets/*.cpp)
 add_library(fuzz_targets OBJECT ${sources} ../ground/store/mock_s3_server.cpp)
 target_include_directories(fuzz_targets PUBLIC ${PROJECT_SOURCE_DIR})
 target_link_libraries(fuzz_targets PUBLIC crossflow_authority crossflow_satellite_service crossflow_operations
-                      crossflow_contact_plan crossflow_releases crossflow_emulated_network crossflow_simulator)
+                      crossflow_contact_plan crossflow_delivery crossflow_emulated_network crossflow_simulator)
 # See targets/file_targets.cpp: a generated host name must never reach a DNS server.
 target_link_options(fuzz_targets PUBLIC LINKER:--wrap=getaddrinfo)
 

@@ -1,6 +1,5 @@
 #include "tests/transfer/transfer_network.hpp"
 
-#include "ground/ledger/store_backends/open_store.hpp"
 #include "mesh/forwarding/ground_selector.hpp"
 #include "mesh/link/link_types.hpp"
 #include "testbed/simulator/omitted_payload.hpp"
@@ -88,7 +87,8 @@ void TransferNetwork::stop_ground(std::size_t index) {
   ground.executor.reset();
   ground.blocking_executor.reset();
   ground.receiver.reset();
-  ground.store.reset();
+  ground.store = nullptr;
+  ground.supervisor.reset();
 }
 
 void TransferNetwork::restart_ground(std::size_t index) {
@@ -100,21 +100,24 @@ void TransferNetwork::restart_ground(std::size_t index) {
       .seed = random(), .lease_duration = settings.lease_duration, .read_back_bytes_per_call = 1 << 20};
   settings.receiver.content_handler = &select_content_handler(settings.sender.symbol_format.has_payload);
   store_settings.content_handler = settings.receiver.content_handler;
-  std::vector<std::unique_ptr<DeliveryStore>> stores;
-  for (const std::string& directory : settings.store_directories) {
-    stores.push_back(settings.open_store
-                         ? settings.open_store(*ground.store_file_system)
-                         : open_directory_store(*ground.store_file_system, directory, store_settings).value());
-  }
-  ground.store = combine_stores(std::move(stores));
   ground.executor = std::make_unique<VirtualExecutor>(random(), now);
   ground.executor->set_max_delay(settings.max_job_delay);
   ground.blocking_executor = std::make_unique<BlockingExecutor>(*ground.executor);
+  const GroundStores stores{make_simulated_settings(catalog.connect(), *ground.store_file_system,
+                                                    settings.store_directories, store_settings, [this] { return now; }),
+                            store_settings};
+  ground.checkpoints = std::make_unique<StoreCheckpointReplica>(Role::Ground, "state", *ground.scratch,
+                                                                *ground.executor, transport_, fleet_errors_);
+  ground.supervisor =
+      std::make_unique<StoreSupervisor>(stores, ground.credentials->get_identity().id, *ground.checkpoints, now);
+  ground.store = &ground.supervisor->get_store();
+  std::ignore = ground.store->get_guard().check_catalog();  // Creates the stores before a test injects faults.
   ReceiverObserver* observer = this;
   ground.receiver = std::make_unique<Receiver>(settings.receiver, *ground.store, *ground.scratch, *ground.credentials,
                                                *ground.blocking_executor, observer, random(), now);
   if (settings.ground_key)
     ground.receiver->set_stream_keys({{derive_public_key(*settings.ground_key), *settings.ground_key}}, true, now);
+  ground.supervisor->set_monitor(ground.receiver->get_store_monitor());
 }
 
 void TransferNetwork::restart_all_grounds() {
@@ -276,6 +279,7 @@ void TransferNetwork::poll_ground(Ground& ground) {
   while (ground.executor->advance_job(now)) {
   }
   ground.blocking_executor->complete_jobs(now, now);
+  ground.supervisor->poll(now, WallClock{}.to_wall_time(now));
   ground.receiver->poll(now);
   while (std::optional<GroundReply> reply = ground.receiver->poll_reply()) {
     EXPECT_LE(reply->payload.size(), kMaxLinkMessageBytes / 4);

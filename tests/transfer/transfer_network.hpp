@@ -1,4 +1,4 @@
-// Senders and receivers that are joined directly, in virtual time, over simulated disks and the directory store.
+// Senders and receivers that are joined directly, in virtual time, over simulated disks and a simulated catalog.
 #pragma once
 
 #include <gtest/gtest.h>
@@ -8,14 +8,15 @@
 #include <map>
 
 #include "base/crypto/stream_keys.hpp"
-#include "ground/store/delivery_store.hpp"
+#include "node/ground/store_supervisor.hpp"
 #include "testbed/scenario/generated_content.hpp"
+#include "testbed/simulated_catalog/simulated_catalog.hpp"
 #include "testbed/simulated_credentials/simulated_credentials.hpp"
-#include "testbed/simulated_disk/simulated_disk.hpp"
 #include "testbed/simulator/omitted_content.hpp"
 #include "testbed/simulator/omitted_payload.hpp"
 #include "testbed/simulator/virtual_executor.hpp"
 #include "testbed/virtual_fleet/virtual_time_driver.hpp"
+#include "tests/support/disconnected_transport.hpp"
 #include "transfer/ground/receiver.hpp"
 #include "transfer/source/sender.hpp"
 
@@ -67,7 +68,6 @@ struct TransferNetworkSettings {
   std::size_t source_count = 1;
   std::size_t ground_count = 2;
   std::vector<std::string> store_directories{"store"};
-  std::function<std::unique_ptr<DeliveryStore>(FileSystem&)> open_store;  ///< Replaces store_directories.
   IntakeSettings intake{.min_segment_bytes = 256 << 10};
   SpoolSettings spool{.directory = "spool"};
   SenderSettings sender;  ///< Its symbol format applies to the intake and the receivers too.
@@ -97,7 +97,9 @@ class TransferNetwork : public VirtualTimeDriver, private ReceiverObserver {
     std::unique_ptr<Credentials> credentials;
     std::unique_ptr<SimulatedFileSystem> scratch;
     std::unique_ptr<SimulatedFileSystem> store_file_system;
-    std::unique_ptr<DeliveryStore> store;
+    std::unique_ptr<StoreCheckpointReplica> checkpoints;
+    std::unique_ptr<StoreSupervisor> supervisor;
+    CatalogStore* store = nullptr;
     std::unique_ptr<Receiver> receiver;  ///< Null while the node is stopped.
     std::unique_ptr<VirtualExecutor> executor;
     std::unique_ptr<BlockingExecutor> blocking_executor;  ///< Between the receiver and `executor`.
@@ -141,6 +143,7 @@ class TransferNetwork : public VirtualTimeDriver, private ReceiverObserver {
   TimePoint now{1000s};
   Random random;
   SimulatedDisk store_disk;
+  SimulatedCatalog catalog;
   std::deque<Source> sources;
   std::deque<Ground> grounds;
 
@@ -169,8 +172,15 @@ class TransferNetwork : public VirtualTimeDriver, private ReceiverObserver {
   void poll_source(Source& source);
   void poll_ground(Ground& ground);
 
+  DisconnectedTransport transport_;
+  FleetErrors fleet_errors_;
   std::multimap<TimePoint, std::function<void()>> arrivals_;
 };
+
+/// Returns whether `path` holds the content of a file that is not released yet.
+inline bool is_staged_path(std::string_view path) {
+  return path.find("/staging/") != std::string::npos || path.find("/publishing/") != std::string::npos;
+}
 
 /// Returns the total size of the files under `path`.
 std::uint64_t measure_tree_bytes(SimulatedDisk& disk, const std::string& path);

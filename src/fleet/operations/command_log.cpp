@@ -56,7 +56,7 @@ Result<LogUpdate> CommandLog::exchange_entries(RecordStore& store, const std::op
   if (entry && may_append) {
     operations::LogEntry empty;
     empty.set_nonce(~entry->nonce());
-    const std::string text = encode_entry(last_index_ < lost_index_ ? empty : *entry);
+    const std::string text = encode_entry(*entry);
     const Result<> created = store.create_record(get_key(last_index_ + 1), text);
     RETURN_IF_ERROR(ignore_error(ErrorCode::AlreadyExists, created));
     if (created && text.size() > kMaxLastEntryBytes)
@@ -75,8 +75,6 @@ Result<LogUpdate> CommandLog::exchange_entries(RecordStore& store, const std::op
   ASSIGN_OR_RETURN(LogUpdate update, is_continuous ? LogUpdate() : read_all_entries(store));
   if (!is_continuous) texts.clear();
   for (const std::string& text : texts) accept_entry(last_index_ + 1, text, update);
-  // Their writer may have ended before its sync.
-  if (!update.entries.empty()) RETURN_IF_ERROR(store.sync_records(directory_));
   update.has_appended = !entry || std::ranges::count(update.entries, entry->nonce(), &operations::LogEntry::nonce) > 0;
   if (!entry) std::ignore = remove_obsolete_entries(store);
   return update;
@@ -100,16 +98,9 @@ Result<LogUpdate> CommandLog::read_all_entries(RecordStore& store) {
     is_snapshot = entry && entry->is_snapshot();
     texts.emplace(index, std::move(*text));
   }
-  const CommandLog previous = std::exchange(*this, CommandLog(directory_));
+  *this = CommandLog(directory_);
   LogUpdate update{.is_complete = true};
   for (const auto& [index, text] : texts) accept_entry(index, text, update);
-  lost_index_ = std::min(std::max(previous.lost_index_, previous.last_index_), last_index_ + kSnapshotInterval);
-  update.has_unfilled_indices = lost_index_ < previous.last_index_;
-  if (previous.last_index_ == 0 && texts.empty()) return update;
-  ASSIGN_OR_RETURN(store_id_, store.read_store_id());
-  const bool has_gap = texts.size() != last_index_ + 1 - std::max<std::uint64_t>(snapshot_index_, 1);
-  update.has_lost_entries = previous.last_index_ > 0 && store_id_ && previous.store_id_ == store_id_ &&
-                            (has_gap || last_index_ < previous.last_index_);
   return update;
 }
 
@@ -135,7 +126,6 @@ Result<> CommandLog::remove_obsolete_entries(RecordStore& store) {
   }
   for (std::size_t count = 0; count < kMaxRemovalsPerCall && !obsolete_indices_->empty(); ++count) {
     RETURN_IF_ERROR(store.remove_record(get_key(obsolete_indices_->front())));
-    RETURN_IF_ERROR(store.sync_records(directory_));
     obsolete_indices_->pop_front();
   }
   return {};

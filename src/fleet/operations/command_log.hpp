@@ -11,10 +11,6 @@ namespace crossflow {
 struct LogUpdate {
   /// The entries describe the whole log, and not only what follows the previous update.
   bool is_complete = false;
-  /// The store is the one of the previous update, but the log has gaps, or ends earlier than it did.
-  bool has_lost_entries = false;
-  /// The log ends so much earlier that empty entries do not fill all of the lost indices.
-  bool has_unfilled_indices = false;
   bool has_appended = false;  ///< False if the append must be repeated.
   std::vector<operations::LogEntry> entries;
   std::vector<Error> errors;  ///< One for each entry that is skipped because of damage.
@@ -47,9 +43,6 @@ class CommandLog {
   std::uint64_t last_index_ = 0;  // 0 until an entry has been read.
   std::uint64_t last_hash_ = 0;
   std::uint64_t snapshot_index_ = 0;
-  // A restore that is in progress may still overwrite the entries up to this index, so they are appended empty.
-  std::uint64_t lost_index_ = 0;
-  std::optional<std::uint64_t> store_id_ = 0;                  // At the latest read of the whole log.
   std::optional<std::deque<std::uint64_t>> obsolete_indices_;  // nullopt until they are listed.
 };
 

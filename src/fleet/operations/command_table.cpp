@@ -12,8 +12,6 @@ constexpr Duration kExchangeInterval = 2s;
 constexpr Duration kExchangeTimeout = 5s;
 /// Contents that no command needs for this long belong to a submission that was interrupted.
 constexpr Duration kCollectionInterval = 6h;
-/// A restore can bring the log back this long after the records that make the store usable.
-constexpr Duration kRestoreTimeout = 1h;
 constexpr std::size_t kMaxFinishedBytes = 16 << 20;
 constexpr std::size_t kRecordOverheadBytes = 512;
 /// A snapshot has these bytes, kMaxFinishedBytes and the targets, and the S3 client reads at most 64 MiB.
@@ -219,30 +217,6 @@ Result<> CommandTable::run_exchange(Exchange& exchange) const {
   return {};
 }
 
-bool CommandTable::has_lost_command(const std::vector<CommandRecord>& records) const {
-  std::map<std::uint64_t, bool> is_final_by_id;
-  for (const CommandRecord& record : records) is_final_by_id[record.command.id] |= is_final(record.state);
-  return std::ranges::any_of(records_, [&](const auto& entry) {
-    const auto& [id, record] = entry;
-    if (!record.logged_rank || record.command.body.has_fetch_logs()) return false;
-    const auto logged = is_final_by_id.find(id);
-    return logged == is_final_by_id.end() || (record.state == CommandState::Withdrawn && !logged->second);
-  });
-}
-
-Result<> CommandTable::check_restore(const Exchange& exchange, TimePoint now) {
-  loss_time_ = loss_time_.value_or(now);
-  if (exchange.update.has_lost_entries && now < *loss_time_ + kRestoreTimeout &&
-      (exchange.update.has_unfilled_indices || has_lost_command(exchange.records))) {
-    return make_error(ErrorCode::Unavailable,
-                      "it has lost entries, and the node waits {} min for their restore; restart the ground nodes to "
-                      "continue without them",
-                      kRestoreTimeout / 1min);
-  }
-  loss_time_.reset();
-  return {};
-}
-
 void CommandTable::apply_exchange(Exchange& exchange) {
   log_ = std::move(exchange.log);
   for (const Error& error : exchange.update.errors) environment_.on_error(error);
@@ -307,8 +281,7 @@ void CommandTable::poll(TimePoint now, WallTime wall_time) {
     return set_log_status(make_error(ErrorCode::Unavailable, "it has not answered for {} s", kExchangeTimeout / 1s));
   const auto exchange = std::make_shared<Exchange>(Exchange{log_, make_entry(), local_records_});
   environment_.executor.submit_work([this, exchange] { return run_exchange(*exchange); },
-                                    [this, exchange](Result<> result, TimePoint completion_time) {
-                                      if (result) result = check_restore(*exchange, completion_time);
+                                    [this, exchange](const Result<>& result, TimePoint completion_time) {
                                       is_exchanging_ = is_overdue_ = false;
                                       exchange_time_ = completion_time + kExchangeInterval;
                                       if (result) apply_exchange(*exchange);

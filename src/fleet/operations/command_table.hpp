@@ -26,8 +26,6 @@ class CommandTable {
   /// Returns the result of the latest synchronization.
   [[nodiscard]] const Result<>& get_log_status() const { return log_status_; }
 
-  [[nodiscard]] bool is_waiting_for_restore() const { return loss_time_.has_value(); }
-
   /// Ignores `record` unless it is new or has a higher rank.
   void merge_record(CommandRecord record);
   /// The record must not be final. It returns if the log turns out to have it.
@@ -59,11 +57,6 @@ class CommandTable {
   void load_local_records();
   [[nodiscard]] std::optional<operations::LogEntry> make_entry();
   Result<> run_exchange(Exchange& exchange) const;
-  /// Returns true if `records` lack a confirmed command that has an effect, or its withdrawal. This node logs the
-  /// rest again.
-  [[nodiscard]] bool has_lost_command(const std::vector<CommandRecord>& records) const;
-  /// Fails while the commands that the log has lost may still return.
-  Result<> check_restore(const Exchange& exchange, TimePoint now);
   void apply_exchange(Exchange& exchange);
   void set_log_status(const Result<>& status);
   void retire_record(const CommandRecord& record);
@@ -94,7 +87,6 @@ class CommandTable {
 
   CommandLog log_{"commands/log.1"};
   Result<> log_status_ = make_error(ErrorCode::Unavailable, "the command log has not been read yet");
-  OptionalTime loss_time_;  // Since when the log has lacked commands.
   bool is_exchanging_ = false;
   bool is_overdue_ = false;
   TimePoint exchange_time_ = TimePoint::min();  // When the next exchange starts, or the running one times out.

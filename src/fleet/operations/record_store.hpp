@@ -10,7 +10,6 @@
 namespace crossflow {
 
 class Database;
-class StoreBackend;
 
 /// Blocking. A key is a path with '/' as its separator.
 class RecordStore {
@@ -27,19 +26,12 @@ class RecordStore {
   /// These succeed if there is nothing to remove.
   virtual Result<> remove_record(const std::string& key) = 0;
   virtual Result<> remove_directory(const std::string& directory) = 0;
-  /// Makes the records that are visible in `directory` durable, whoever created them.
-  virtual Result<> sync_records(const std::string& /*directory*/) { return {}; }
-  /// Returns whether the event `name` was confirmed, even if a restore has removed the records that preceded it. A
-  /// store that is refused after such a restore need not tell.
-  virtual Result<bool> has_event(const std::string& /*name*/) { return false; }
-  /// While this ID stays the same, a lost record may return by a restore that is in progress. nullopt if restores are
-  /// atomic.
-  virtual Result<std::optional<std::uint64_t>> read_store_id() { return std::nullopt; }
+  /// Returns whether the event `name` was confirmed, even if a restore has removed the records that preceded it.
+  virtual Result<bool> has_event(const std::string& name) = 0;
 };
 
 using RecordAccessor = std::function<Result<>(RecordStore&)>;
-/// Runs a function on the fleet's records. Blocking and thread-safe. Fails if their store is refused, or if it may have
-/// been absent while the function ran.
+/// Runs a function on the fleet's records. Blocking and thread-safe.
 using StoreAccess = std::function<Result<>(const RecordAccessor&)>;
 
 inline constexpr std::string_view kWithdrawalEvent = "withdrawal";
@@ -51,7 +43,5 @@ FileKey get_event_key(std::string name);
 
 /// The table `documents`. A call fails with Unavailable until a ground node has accepted the database as its catalog.
 Result<> access_catalog_records(Database& database, const RecordAccessor& access);
-/// The records of a store that has its own ledger.
-Result<> access_backend_records(StoreBackend& backend, const RecordAccessor& access);
 
 }  // namespace crossflow

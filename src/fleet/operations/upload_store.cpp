@@ -92,9 +92,6 @@ Result<> UploadStore::publish_contents(std::span<const CommandRecord> records) c
                             store.create_record(get_block_key(body, offset), std::string(as_string_view(*block))));
                       }).map_error([](const Error& error) { return Error{ErrorCode::Unavailable, error.message}; }));
     }
-    // A record's creation does not make its new directory durable.
-    if (!is_published)
-      RETURN_IF_ERROR(access_store_([](RecordStore& store) { return store.sync_records(kStoreDirectory); }));
   }
   std::set<std::string> names;
   for (const CommandRecord& record : records) names.insert(get_contents_names(record.command.body)[0]);

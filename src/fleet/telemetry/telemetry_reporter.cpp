@@ -100,7 +100,6 @@ telemetry::Summary make_summary(const NodeReport& report, const TelemetryInput& 
   summary.set_watch_rejected_entries(report.intake.watch_rejected_entries);
   summary.set_watch_blocked_entries(report.intake.watch_blocked_entries);
   summary.set_is_store_down(node.receiver.is_store_down);
-  summary.set_reads_packed_records(report.identity.role == Role::Ground);
   for (const ComponentFault& fault : node.faults) {
     if (summary.faults_size() == kMaxFaultCount) break;
     telemetry::Summary::Fault& entry = *summary.add_faults();

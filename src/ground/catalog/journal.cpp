@@ -72,6 +72,8 @@ Error make_missing_entry_error(const SessionName& session, std::uint64_t entry_n
 }
 
 /// Reads a session's entries in ascending order.
+constexpr std::uint64_t kMaxMissingEntryCount = 100'000;
+
 class JournalReader {
  public:
   JournalReader(BlobStore& store, const SessionName& session, const JournalBounds& bounds)
@@ -84,7 +86,9 @@ class JournalReader {
     for (std::string_view name : names) {
       if (name.starts_with('.'))
         journal.temporary_keys.insert(fmt::format("{}/{}", get_session_directory(session_), name));
-      if (std::uint64_t number = 0; take_number(name, '.', number)) numbers.insert(number);
+      // A stray file with a huge number must not make every lower number a missing entry.
+      if (std::uint64_t number = 0; take_number(name, '.', number) && number <= names.size() + kMaxMissingEntryCount)
+        numbers.insert(number);
     }
     const std::uint64_t last_number = std::max(numbers.empty() ? 0 : *numbers.rbegin(), bounds_.last_entry);
     std::vector<std::uint64_t> new_numbers;

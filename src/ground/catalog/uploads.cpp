@@ -205,6 +205,14 @@ Result<std::optional<UploadRow>> Uploads::acquire_upload(const StagedFile& file,
     }
     RETURN_IF_ERROR(abandon_upload(*row));
   }
+  // An interrupted submission of the file can hold the space that its repetition needs.
+  if (error.code == ErrorCode::NoSpace) {
+    const std::vector<SqlValue> key{file.key.file.tenant, file.key.file.file_id};
+    const char* const has_file_id = "uploads.tenant = $1 AND uploads.file_id = $2";
+    RETURN_IF_ERROR(
+        transactions_.run_write({{fmt::format("{}{} AND manifest IS NULL", kAbandonment, has_file_id), key}}));
+    std::ignore = remove_uploads(has_file_id, key);  // A collector repeats this.
+  }
   return tl::make_unexpected(error);
 }
 
@@ -432,7 +440,9 @@ Result<> Uploads::discard_upload(const DeliveryKey& key) {
 
 Result<> Uploads::remove_decided_uploads(const FileKey& key) {
   forget_upload(key);
-  RETURN_IF_ERROR(remove_uploads("uploads.tenant = $1 AND uploads.file_id = $2", {key.tenant, key.file_id}));
+  // An abandoned upload is left to a collector, because its store may hang.
+  RETURN_IF_ERROR(remove_uploads("uploads.tenant = $1 AND uploads.file_id = $2 AND staging_hash IS NOT NULL",
+                                 {key.tenant, key.file_id}));
   return {};
 }
 

@@ -1,7 +1,7 @@
 // A directory or a bucket that holds content and a journal. The catalog decides what they mean (docs/durability.md).
 #pragma once
 
-#include "ground/store/store_backend.hpp"
+#include "ground/store/attempt.hpp"
 
 namespace crossflow {
 

@@ -142,8 +142,9 @@ class DirectoryBlobStore final : public BlobStore {
       ASSIGN_OR_RETURN(const auto content, file_system_.open_file(get_content_path(blob), OpenMode::Read));
       ASSIGN_OR_RETURN(const ChangeTime change_time, content->get_change_time());
       if (change_time != blob.verified_change_time) return make_change_error(get_content_path(blob));
-      return file_system_.rename_directory(get_blob_path(blob.attempt), get_published_path(blob.attempt.file),
-                                           /*leaves_tombstone=*/true);
+      RETURN_IF_ERROR(file_system_.rename_directory(get_blob_path(blob.attempt), get_published_path(blob.attempt.file),
+                                                    /*leaves_tombstone=*/true));
+      return check_published_content(blob, *content);
     });
     forget_areas(results.get_first_failure());
     // After a sync of only the tenant's directory, Btrfs would replay the rename without its tombstone.
@@ -271,7 +272,8 @@ class DirectoryBlobStore final : public BlobStore {
       RETURN_IF_ERROR(prepare_area(kStagingArea, attempt.file.tenant));
       const Result<> result =
           file_system_.rename_directory(get_published_path(attempt.file), path, /*leaves_tombstone=*/false);
-      if (!result && file_system_.has_path(get_published_path(attempt.file)) != false) return result;
+      if (!result && file_system_.has_path(get_published_path(attempt.file)) != false)
+        return forget_areas(result), result;
     }
     RETURN_IF_ERROR(ignore_error(ErrorCode::NotFound, file_system_.sync_directory(get_tenant_path(attempt.file))));
     return remove_path(path);
@@ -478,14 +480,29 @@ class DirectoryBlobStore final : public BlobStore {
     return modification_time == previous_time ? Result<>() : make_change_error(source);
   }
 
+  /// A tenant that takes the file at once also alters the change time, but not the bytes. A write may have preceded the
+  /// rename, so it costs the blob its tombstone, and the publication becomes unresolved.
+  Result<> check_published_content(const Blob& blob, File& content) {
+    if (content.get_change_time().value_or(blob.verified_change_time) == blob.verified_change_time) return {};
+    if (is_intact(blob, content, std::nullopt) != false) return {};
+    const std::string path = get_blob_path(blob.attempt);
+    RETURN_IF_ERROR(remove_path(path));
+    RETURN_IF_ERROR(file_system_.sync_directory(get_parent_path(path)));
+    return make_change_error(get_published_path(blob.attempt.file));
+  }
+
+  Result<bool> is_intact(const Blob& blob, File& content, std::optional<std::uint64_t> checksum) {
+    ASSIGN_OR_RETURN(const std::uint64_t size, content.get_size());
+    if (size != blob.release->size) return false;
+    return content_handler_.verify_range(content, {0, size, checksum, blob.release->sha256});
+  }
+
   Result<> read_back_blob(Blob& blob, std::optional<std::uint64_t> checksum) {
     const std::string path = get_content_path(blob);
     ASSIGN_OR_RETURN(const auto content, file_system_.open_file(path, OpenMode::Read));
     ASSIGN_OR_RETURN(blob.verified_change_time, content->get_change_time());
-    ASSIGN_OR_RETURN(const std::uint64_t size, content->get_size());
-    const ContentRange range{0, blob.release->size, checksum, blob.release->sha256};
-    ASSIGN_OR_RETURN(const bool is_intact, size == range.size ? content_handler_.verify_range(*content, range) : false);
-    if (is_intact) return {};
+    ASSIGN_OR_RETURN(const bool has_written_bytes, is_intact(blob, *content, checksum));
+    if (has_written_bytes) return {};
     return make_error(ErrorCode::Corrupt, "{} does not hold the bytes that were written", path);
   }
 

@@ -241,6 +241,8 @@ Result<> DeliveryScheduler::remove_file(const DeliveryRow& delivery) {
   ASSIGN_OR_RETURN(const BlobStore* const store, catalog_.stores.get_store(release.store_location));
   if (!store->is_remote()) RETURN_IF_ERROR(catalog_.check_store(release));
   RETURN_IF_ERROR(catalog_.stores.remove_release(release));
+  // The file is also absent if its volume has been replaced since the check.
+  if (!store->is_remote()) RETURN_IF_ERROR(catalog_.check_store(release));
   return table_.record_removal(delivery);
 }
 

@@ -13,7 +13,7 @@
 #include "base/core/posix.hpp"
 #include "ground/queries/exported_log.hpp"
 #include "ground/s3/s3_settings.hpp"
-#include "ground/store/store_backend.hpp"
+#include "ground/store/attempt.hpp"
 
 namespace crossflow {
 namespace {

@@ -16,6 +16,8 @@
 #include "fleet/documents/signed_document.hpp"
 #include "fleet/operations/command_queue.hpp"
 #include "fleet/operations/operations_json.hpp"
+#include "ground/queries/release_api.hpp"
+#include "ground/service/catalog_maintenance.hpp"
 #include "ground/service/fleet_metrics.hpp"
 #include "ground/service/ground_records.hpp"
 #include "ground/service/ledger_status.hpp"
@@ -58,13 +60,6 @@ void cancel_in_ledger(StoreSupervisor& stores, const commands::Command& command,
   });
 }
 
-std::unique_ptr<GroundRecords> open_ground_records(StoreSupervisor& stores, const RoleEnvironment& environment) {
-  if (stores.get_database())
-    return make_catalog_records(stores.get_database(), stores.get_store(), environment.node.credentials);
-  return make_ledger_records(stores.get_store(), environment.configuration.store.locations,
-                             environment.node.credentials);
-}
-
 }  // namespace
 
 /// The handlers run on the connections' threads. They format copies, so that a large response does not stall the node.
@@ -73,11 +68,12 @@ struct GroundOperations::State {
   TaskQueue& tasks;
   StoreSupervisor& stores;
   FleetAgent& agent;
-  const std::unique_ptr<GroundRecords> ground_records;
+  GroundRecords ground_records{stores.get_database(), stores.get_store()};
+  CatalogMaintenance maintenance{stores.get_database(), std::to_string(environment.credentials.get_identity().id)};
   StoreCaller store_caller{tasks, environment.executor};
   WallClock wall_clock = read_wall_clock();
   FleetTable table{environment, wall_clock, TimePoint::clock::now()};
-  const StoreAccess access_store = std::bind_front(&GroundRecords::access_records, ground_records.get());
+  const StoreAccess access_store = std::bind_front(&GroundRecords::access_records, &ground_records);
   PolicyPublisher policy_publisher{agent, access_store, store_caller, tasks, environment};
   TelemetryBackup telemetry_backup{table, access_store, environment.executor,
                                    environment.credentials.get_identity().name};
@@ -92,7 +88,7 @@ struct GroundOperations::State {
   }
 
   std::function<Result<>()> make_history_call(std::string_view event, std::uint64_t command_id) {
-    return std::bind_front(&GroundRecords::record_event, ground_records.get(), get_event_name(event, command_id));
+    return std::bind_front(&GroundRecords::record_event, &ground_records, get_event_name(event, command_id));
   }
 
   /// Records the event of a command that was confirmed after its submission had ended. Runs on the node's thread.
@@ -148,8 +144,8 @@ struct GroundOperations::State {
   }
 
   Result<HttpResponse> get_usage(const HttpRequest& request) {
-    const auto query = std::bind_front(&GroundRecords::read_usage, ground_records.get(),
-                                       request.find_parameter("since"), request.find_parameter("until"));
+    const auto query = std::bind_front(&GroundRecords::read_usage, &ground_records, request.find_parameter("since"),
+                                       request.find_parameter("until"));
     return store_caller.run_call(query).map(make_json_response);
   }
 
@@ -158,13 +154,10 @@ struct GroundOperations::State {
     ASSIGN_OR_RETURN(const NodeId id,
                      get_number_parameter(request, "node_id", NodeId{0}, std::numeric_limits<NodeId>::max()));
     nlohmann::json response;
-    WallTime latest_time;
-    for (std::size_t index = 0; index < ground_records->get_ledger_count(); ++index) {
-      const Result<WallTime> time = store_caller.run_call(
-          std::bind_front(&GroundRecords::find_latest_release_time, ground_records.get(), index, id));
-      if (!time) response["store_error"] = time.error().message;
-      latest_time = std::max(latest_time, time.value_or(WallTime()));
-    }
+    const Result<WallTime> time =
+        store_caller.run_call(std::bind_front(&GroundRecords::find_latest_release_time, &ground_records, id));
+    if (!time) response["store_error"] = time.error().message;
+    const WallTime latest_time = time.value_or(WallTime());
     response["time_ms"] = std::chrono::ceil<std::chrono::milliseconds>(latest_time.time_since_epoch()).count();
     return make_json_response(dump_json(response) + '\n');
   }
@@ -224,7 +217,7 @@ struct GroundOperations::State {
 
   Result<std::vector<LedgerRecord>> find_decided_files(const FileKey& key) {
     RETURN_IF_ERROR(synchronize_log());  // A volume that has just been unmounted fails here.
-    return store_caller.run_call(std::bind_front(&GroundRecords::read_final_records, ground_records.get(), key));
+    return store_caller.run_call(std::bind_front(&GroundRecords::read_final_records, &ground_records, key));
   }
 
   Result<HttpResponse> log_policy_change(const HttpRequest& request) {
@@ -308,7 +301,7 @@ struct GroundOperations::State {
 
 GroundOperations::GroundOperations(Node& node, StoreSupervisor& stores, const RoleEnvironment& environment)
     : state_(new State{make_operations_environment(node, environment.node), environment.tasks, stores,
-                       node.get_fleet_agent(), open_ground_records(stores, environment)}) {
+                       node.get_fleet_agent()}) {
   state_->table.set_rotation_check(std::bind_front(&CommandQueue::has_rotated_key, &state_->queue));
   state_->queue.update_targets(state_->table.get_snapshot(TimePoint::clock::now()));  // Before any command expires.
 }
@@ -335,7 +328,7 @@ void GroundOperations::add_routes(HttpRouter& router) {
   add_route("POST", "/v1/fleet/commands/{id}/withdraw", {}, &State::withdraw_command);
   add_route("POST", "/v1/fleet/policy-log", {}, &State::log_policy_change);
   add_route("POST", "/v1/fleet/uploads", {}, &State::add_upload_contents);
-  state_->ground_records->add_routes(router);
+  for (HttpRoute& route : make_release_routes(state_->ground_records.get_catalog())) router.add_route(std::move(route));
 }
 
 void GroundOperations::add_metrics_routes(HttpRouter& router) {
@@ -344,8 +337,6 @@ void GroundOperations::add_metrics_routes(HttpRouter& router) {
 
 void GroundOperations::add_faults(std::vector<ComponentFault>& faults) const {
   state_->policy_publisher.add_faults(faults);
-  if (const CommandTable& table = state_->queue.get_table(); table.is_waiting_for_restore() && !table.get_log_status())
-    faults.push_back({"command_log", table.get_log_status().error().message});
 }
 
 void GroundOperations::refresh_state() {
@@ -355,7 +346,7 @@ void GroundOperations::refresh_state() {
   state_->record_late_confirmation();
   state_->policy_publisher.poll(snapshot.time);
   state_->telemetry_backup.poll(snapshot, state_->wall_clock);
-  state_->ground_records->poll(snapshot, state_->table.sample_entitlements(snapshot.time));
+  state_->maintenance.add_sample(state_->table.sample_entitlements(snapshot.time), WallTime::clock::now());
 }
 
 }  // namespace crossflow

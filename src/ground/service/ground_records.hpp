@@ -1,41 +1,41 @@
-// What the operations API reads from and writes to the ground's durable state.
+// What the operations API reads from and writes to the catalog.
 #pragma once
 
-#include "daemon/http/http_router.hpp"
-#include "fleet/operations/fleet_table.hpp"
+#include <atomic>
+
 #include "fleet/operations/record_store.hpp"
-#include "ground/store/delivery_store.hpp"
+#include "ground/queries/release_source.hpp"
 
 namespace crossflow {
 
-/// Blocking and thread-safe, except for poll().
+/// Blocking and thread-safe.
 class GroundRecords {
  public:
-  virtual ~GroundRecords() = default;
+  /// `store` must outlive this object.
+  GroundRecords(std::shared_ptr<Database> database, DeliveryStore& store);
 
   /// As StoreAccess.
-  virtual Result<> access_records(const RecordAccessor& access) = 0;
-  /// Makes the ground nodes refuse a restored store whose command log lacks the event `name`.
-  virtual Result<> record_event(const std::string& name) = 0;
+  Result<> access_records(const RecordAccessor& access);
+  /// Records the event `name` in a store's journal, so that it outlasts a restore of the catalog.
+  Result<> record_event(const std::string& name);
   /// Returns the published releases and the cancellations of a file ID. An empty `key.tenant` selects all tenants.
-  virtual Result<std::vector<LedgerRecord>> read_final_records(const FileKey& key) = 0;
-  /// The number of ledgers, which fail independently.
-  [[nodiscard]] virtual std::size_t get_ledger_count() const { return 1; }
+  Result<std::vector<LedgerRecord>> read_final_records(const FileKey& key);
   /// Returns the latest time of a release by the node `node_id`, or the epoch.
-  virtual Result<WallTime> find_latest_release_time(std::size_t ledger_index, NodeId node_id) = 0;
+  Result<WallTime> find_latest_release_time(NodeId node_id);
   /// Returns the response of /v1/fleet/usage.
-  virtual Result<std::string> read_usage(const std::optional<std::string>& start_time,
-                                         const std::optional<std::string>& end_time) = 0;
-  virtual void add_routes(HttpRouter& /*router*/) {}
-  /// Runs on the node's thread every few seconds, and does not block.
-  virtual void poll(const FleetSnapshot& fleet, const EntitlementSample& entitlements) = 0;
-};
+  Result<std::string> read_usage(const std::optional<std::string>& start_time,
+                                 const std::optional<std::string>& end_time);
+  [[nodiscard]] const std::shared_ptr<OpenCatalog>& get_catalog() const { return catalog_; }
 
-/// `store` must outlive the result.
-std::unique_ptr<GroundRecords> make_catalog_records(std::shared_ptr<Database> database, DeliveryStore& store,
-                                                    const Credentials& credentials);
-/// For stores that have their own ledgers. `store` and `credentials` must outlive the result.
-std::unique_ptr<GroundRecords> make_ledger_records(DeliveryStore& store, const std::vector<std::string>& locations,
-                                                   const Credentials& credentials);
+ private:
+  /// Returns the rows of `sql` for each selected tenant, which precedes `parameters`.
+  Result<std::vector<SqlRow>> query_tenants(const std::optional<std::string>& tenant, const std::string& sql,
+                                            std::vector<SqlValue> parameters);
+
+  const std::shared_ptr<OpenCatalog> catalog_ = std::make_shared<OpenCatalog>();
+  DeliveryStore& store_;
+  const TimePoint opening_deadline_;
+  std::atomic<bool> has_opened_ = false;
+};
 
 }  // namespace crossflow

@@ -54,7 +54,7 @@ Result<std::unique_ptr<RoleService>> open_ground_service(const RoleEnvironment& 
                                                          std::unique_ptr<ReceiverObserver> observer) {
   auto service = std::make_unique<GroundService>(environment.tasks);
   ASSIGN_OR_RETURN(GroundStores stores, configure_stores(environment.configuration));
-  enable_migration(*stores.catalog, environment.configuration, environment.node.credentials);
+  enable_migration(stores.catalog, environment.configuration, environment.node.credentials);
   service->observer = std::move(observer);
   ASSIGN_OR_RETURN(auto node, GroundNode::open(environment.configuration.node, environment.node, stores,
                                                service->observer.get(), TimePoint::clock::now()));

@@ -20,7 +20,7 @@ Result<> run_migrate_command(const std::string& path, MigrationOptions options) 
     return make_error(ErrorCode::InvalidArgument, "{} has no store.locations, expected a ground node's", path);
   ASSIGN_OR_RETURN(const auto credentials, load_current_credentials(configuration));
   ASSIGN_OR_RETURN(const GroundStores stores, configure_stores(configuration));
-  const CatalogSettings& settings = *stores.catalog;
+  const CatalogSettings& settings = stores.catalog;
   ASSIGN_OR_RETURN(const bool is_due, is_migration_due(settings));
   if (!is_due) return fmt::print("No store needs a migration.\n"), Result<>();
   const Result<KnownStores> known =

@@ -60,7 +60,6 @@ Result<GroundStores> configure_stores(const NodeConfiguration& configuration) {
   GroundStores stores{.settings = {.seed = draw_secure_seed()}};
   if (configuration.store.lease_duration) stores.settings.lease_duration = *configuration.store.lease_duration;
   ASSIGN_OR_RETURN(stores.catalog, configure_catalog(configuration, stores.settings));
-  for (const std::string& location : configuration.store.locations) stores.locations.push_back({location});
   return stores;
 }
 

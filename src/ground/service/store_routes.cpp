@@ -15,14 +15,13 @@ namespace {
 using Json = nlohmann::ordered_json;
 
 Json to_store_json(const StoreReport& report) {
-  const auto& [identity, fault] = report.condition;
   Json unresolved_files = Json::array();
   for (const FileKey& key : report.unresolved_files)
     unresolved_files.push_back({{"tenant", key.tenant}, {"file_id", key.file_id}});
   return {{"location", report.location},
-          {"id", identity ? Json(fmt::format("{:016x}", identity->id)) : Json()},
-          {"generation", identity ? Json(identity->generation) : Json()},
-          {"fault", fault ? Json(fault->message) : Json()},
+          {"id", report.identity ? Json(fmt::format("{:016x}", report.identity->id)) : Json()},
+          {"generation", report.identity ? Json(report.identity->generation) : Json()},
+          {"fault", report.fault ? Json(report.fault->message) : Json()},
           {"unresolved_files", std::move(unresolved_files)}};
 }
 

@@ -17,8 +17,6 @@
 
 namespace crossflow {
 
-class StoreBackend;
-
 /// A file that is stored one segment at a time, by any number of ground nodes.
 struct StagedFile {
   DeliveryKey key;
@@ -113,11 +111,6 @@ class DeliveryStore {
     return make_error(ErrorCode::InvalidArgument, "this store cannot resolve publications");
   }
 
-  /// Runs `access` on the backend of the first store, for records that belong to no file.
-  virtual Result<> access_records(const std::function<Result<>(StoreBackend&)>& /*access*/) {
-    return make_error(ErrorCode::InvalidArgument, "this store has no backend");
-  }
-
   /// File IDs can be spread over several stores, which fail independently.
   [[nodiscard]] virtual std::size_t get_store_count() const { return 1; }
   [[nodiscard]] virtual DeliveryStore& get_store(std::size_t /*store_index*/) { return *this; }
@@ -164,16 +157,11 @@ struct DeliveryStoreSettings {
   /// Bounds the duration of a call: it stops reading back once it has read this much.
   std::uint64_t read_back_bytes_per_call = 1 << 30;
   const ContentHandler* content_handler = &get_default_content_handler();
-  /// For tenants: opening creates and probes nothing, and fails if the store does not exist.
-  bool is_read_only = false;
 };
 
 /// The store keeps its own state under this entry of its root. Every other entry is a tenant's directory.
 inline constexpr std::string_view kStoreStateDirectory = ".crossflow";
-/// The record .crossflow/format of a store that has a catalog. Earlier versions refuse it.
+/// The record .crossflow/format of a store. Earlier versions refuse it.
 inline constexpr std::string_view kCatalogStoreFormat = "crossflow delivery store, format 3\n";
-
-/// Spreads file IDs over `stores`, of which there is at least one.
-std::unique_ptr<DeliveryStore> combine_stores(std::vector<std::unique_ptr<DeliveryStore>> stores);
 
 }  // namespace crossflow

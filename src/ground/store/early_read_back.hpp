@@ -4,7 +4,7 @@
 #include <set>
 
 #include "base/file_system/access_watch.hpp"
-#include "ground/store/store_backend.hpp"
+#include "ground/store/attempt.hpp"
 
 namespace crossflow {
 

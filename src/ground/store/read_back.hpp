@@ -3,8 +3,8 @@
 
 #include <map>
 
+#include "ground/store/attempt.hpp"
 #include "ground/store/file_hash_steps.hpp"
-#include "ground/store/store_backend.hpp"
 
 namespace crossflow {
 

@@ -21,7 +21,7 @@ bool is_isolated(const PortSet& ports) {
 
 std::vector<std::string> list_store_names(const GroundStores& stores) {
   std::vector<std::string> names;
-  for (const StoreLocation& location : stores.locations) names.push_back(location.name);
+  for (const CatalogLocation& location : stores.catalog.locations) names.push_back(location.store->get_location());
   return names;
 }
 
@@ -40,7 +40,7 @@ GroundNode::GroundNode(const NodeSettings& settings, const NodeEnvironment& envi
                        ReceiverObserver* observer, TimePoint now)
     : Node(settings, environment, now),
       supervisor_(stores, environment.credentials.get_identity().id, get_fleet_agent().get_store_checkpoint_replica(),
-                  now, environment.wall_clock.to_wall_time(now), &environment.credentials),
+                  now, environment.wall_clock.to_wall_time(now)),
       receiver_({.symbol_format = settings.symbol_format,
                  .scratch_directory = environment.state_directory + "/scratch",
                  .max_assembly_bytes = settings.max_assembly_bytes,

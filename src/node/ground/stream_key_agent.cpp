@@ -21,8 +21,7 @@ constexpr Duration kMinShortageDuration = 1s;
 constexpr Duration kMinFaultDuration = 60s;
 
 bool is_store_open(const StoreReport& report) {
-  const auto& [identity, fault] = report.condition;
-  return identity && (!fault || fault->code != ErrorCode::Conflict);
+  return report.identity && (!report.fault || report.fault->code != ErrorCode::Conflict);
 }
 
 }  // namespace
@@ -41,7 +40,6 @@ StreamKeyAgent::StreamKeyAgent(const NodeSettings& settings, const NodeEnvironme
                                             get_stream_key_directory(environment), credentials_,
                                             settings.stream_key_period, random_());
   update_receiver(/*is_complete=*/false, now);
-  if (!supervisor.get_database()) refresh_time_.reset();
 }
 
 StreamKeyAgent::~StreamKeyAgent() = default;

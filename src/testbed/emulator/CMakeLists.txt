@@ -1,5 +1,5 @@
 crossflow_add_module(emulator crossflow_report crossflow_client crossflow_authority crossflow_emulated_network
-                     crossflow_node_satellite crossflow_store_backends crossflow_catalog)
+                     crossflow_node_satellite crossflow_catalog)
 
 set(slow_io_path ${PROJECT_BINARY_DIR}/src/testbed/slow_io/libcrossflow_slow_io.so)
 add_dependencies(crossflow_emulator crossflow_slow_io)

@@ -1,1 +1,1 @@
-crossflow_add_module(fault_trials crossflow_operations crossflow_random_trials crossflow_releases crossflow_simulator)
+crossflow_add_module(fault_trials crossflow_operations crossflow_random_trials crossflow_delivery crossflow_simulator)

@@ -1,4 +1,4 @@
-// Operator errors and outages in a fleet with a catalog. Only the loss of a store's own data excuses anything.
+// Operator errors and outages of the stores and the catalog. Only the loss of a store's own data excuses anything.
 #include "fleet/agent/fleet_agent.hpp"
 #include "ground/catalog/session_closer.hpp"
 #include "node/ground/ground_node.hpp"
@@ -16,12 +16,12 @@ constexpr double kAdoptionIntervalSeconds = 3;
 FileTree make_foreign_store(const Scenario& scenario, std::size_t store_index, std::uint64_t seed) {
   const std::unique_ptr<FileSystem> file_system = SimulatedDisk(seed).mount_observer();
   SimulatedCatalog catalog;
-  CatalogSettings settings{.database = catalog.connect(), .read_clock = [] { return TimePoint(); }};
+  std::vector<std::string> directories;
   for (std::size_t index = 0; index <= store_index; ++index)
-    settings.locations.push_back({open_directory_blob_store(*file_system, get_simulated_store_directory(index), {})});
-  CatalogStore store(settings, {.seed = seed}, /*node=*/1);
+    directories.push_back(get_simulated_store_directory(index));
+  const auto store = open_simulated_store(catalog.connect(), *file_system, directories, {.seed = seed});
   for (RowIndex row = 0; row < scenario.transfers.size(); ++row)
-    CROSSFLOW_CHECK(store.cancel_file({scenario.get_file_key(row)}));
+    CROSSFLOW_CHECK(store->cancel_file({scenario.get_file_key(row)}));
   return read_tree(*file_system, get_simulated_store_directory(store_index));
 }
 
@@ -40,7 +40,7 @@ class CatalogOutage final : public OperatorError {
   }
 
  private:
-  SimulatedCatalog& catalog_ = *context_.simulation.get_catalog();
+  SimulatedCatalog& catalog_ = context_.simulation.get_catalog();
 };
 
 class CatalogOperatorError final : public OperatorError {
@@ -185,7 +185,7 @@ class CatalogOperatorError final : public OperatorError {
   }
 
   StoreAuditor& auditor_ = context_.simulation.get_store_auditor();
-  SimulatedCatalog& catalog_ = *context_.simulation.get_catalog();
+  SimulatedCatalog& catalog_ = context_.simulation.get_catalog();
   const std::unique_ptr<FileSystem> file_system_ = context_.simulation.get_store_disk().mount_observer();
   const std::vector<NodeIndex> ground_nodes_ = context_.scenario.list_nodes(Role::Ground);
   const std::string directory_ = get_simulated_store_directory(setup_.store_index);

@@ -17,7 +17,6 @@ class CommandTrial {
  public:
   CommandTrial(std::uint64_t seed, TrialResult& result) : random_(seed), result_(result) {
     fleet_.random = Random(random_());
-    fleet_.store_disk = SimulatedDisk(random_());
     fleet_.restart_node(kSatellite, [&](SimulatedDisk& disk) { disk = SimulatedDisk(random_()); });
     set_contact(true);
     fleet_.run_for(3s);
@@ -76,7 +75,8 @@ class CommandTrial {
       case 1:
         return fleet_.restart_node(static_cast<NodeId>(random_.draw_below(fleet_.processes.size())));
       case 2:
-        return fleet_.store_disk.lose_power();
+        fleet_.catalog.restart_server();
+        return fleet_.recover_catalog();
       case 3:
         fleet_.get_ground().reaches_store = random_.draw_below(2) == 0;
         return;

@@ -2,13 +2,11 @@
 
 #include "base/crypto/sha256.hpp"
 #include "base/naming/product_metadata.hpp"
-#include "ground/ledger/release_protocol/product_cancellation.hpp"
-#include "ground/ledger/rollback_detection/guarded_store.hpp"
-#include "ground/ledger/store_backends/open_store.hpp"
-#include "ground/releases/delivery_loop.hpp"
+#include "ground/delivery/delivery_scheduler.hpp"
 #include "testbed/fault_trials/file_tree.hpp"
 #include "testbed/fault_trials/simulated_tenant.hpp"
 #include "testbed/random_trials/random_choices.hpp"
+#include "testbed/simulated_catalog/simulated_catalog.hpp"
 
 namespace crossflow {
 namespace {
@@ -22,20 +20,15 @@ constexpr int kRecoveryStepCount = 12;
 
 struct GroundProcess {
   std::unique_ptr<SimulatedFileSystem> file_system;
-  std::unique_ptr<GuardedStore> store;
+  std::unique_ptr<CatalogStore> store;
 };
 
-struct ReaderProcess {
+/// A listing with a cursor, or a delivery.
+struct CommandProcess {
   std::unique_ptr<SimulatedFileSystem> file_system;
-  std::optional<ReleaseFeed> feed;
-};
-
-struct DeliveryProcess {
-  std::unique_ptr<SimulatedFileSystem> file_system;
-  std::unique_ptr<DeliveryStore> store;
-  std::unique_ptr<StoreBackend> records;
-  std::unique_ptr<StoreCheck> check;
-  std::unique_ptr<DeliveryLoop> loop;
+  std::unique_ptr<OpenCatalog> catalog;
+  std::unique_ptr<DeliveryTable> table;
+  std::unique_ptr<DeliveryScheduler> scheduler;
 };
 
 class DeliveryTrial {
@@ -44,10 +37,10 @@ class DeliveryTrial {
       : result_(result), random_(derive_seed(seed, 3)), disk_(seed) {}
 
   void run_trial() {
-    for (const char* directory : {"other", kStore}) {
-      GuardedStore store(make_directory_location(*observer_, directory), {}, {.seed = random_()}, /*node=*/0);
-      store.set_known_stores({}, /*is_urgent=*/true, wall_time_);
-      CROSSFLOW_CHECK(store.check_store());
+    SimulatedCatalog other_catalog;
+    for (const auto& [catalog, directory] : {std::pair(&other_catalog, "other"), std::pair(&catalog_, kStore)}) {
+      const auto store = open_simulated_store(catalog->connect(), *observer_, {directory}, {.seed = random_()});
+      CROSSFLOW_CHECK(store->get_guard().check_catalog());
     }
     for (int index = 0; index < kFileCount; ++index) add_file(index);
     for (; step_ < kFaultyStepCount; ++step_) run_faulty_step();
@@ -117,7 +110,10 @@ class DeliveryTrial {
         return {};
       }
       if (draw_fault("kill", 0.4)) file_system.kill_process();
-      if (draw_fault("power_loss", 0.2)) disk_.lose_power();
+      if (draw_fault("power_loss", 0.2)) {
+        disk_.lose_power();
+        catalog_.restart_server();
+      }
       return make_error(ErrorCode::Io, "injected error");
     }
     return file_system.is_killed() ? make_error(ErrorCode::Io, "the process is killed") : Result<>();
@@ -130,15 +126,22 @@ class DeliveryTrial {
     return file_system;
   }
 
+  std::shared_ptr<Database> connect_catalog(SimulatedFileSystem& process) {
+    return catalog_.connect([this, &process](std::string_view /*operation*/) {
+      return inject_fault(process).map_error([](Error error) { return error.code = ErrorCode::Unavailable, error; });
+    });
+  }
+
   void release_files(NodeId node, std::size_t count) {
     std::optional<GroundProcess>& ground = grounds_[node];
     if (!ground || ground->file_system->is_killed()) {
-      FileSystem& file_system = *ground.emplace(GroundProcess{mount_disk()}).file_system;
-      ground->store = std::make_unique<GuardedStore>(make_directory_location(file_system, kStore), StorePosition(),
-                                                     DeliveryStoreSettings{.seed = random_()}, node);
+      SimulatedFileSystem& file_system = *ground.emplace(GroundProcess{mount_disk()}).file_system;
+      ground->store =
+          open_simulated_store(connect_catalog(file_system), file_system, {kStore}, {.seed = random_()}, node);
     }
-    ground->store->set_known_stores(known_stores_[node], /*is_urgent=*/true, wall_time_);
-    log_result("a ground node", ground->store->check_store());
+    CatalogGuard& guard = ground->store->get_guard();
+    guard.set_known_stores(known_stores_[node], /*is_urgent=*/true, wall_time_);
+    log_result("a ground node", guard.check_catalog().and_then([&] { return guard.check_store(0); }));
     std::vector<std::string> file_ids;
     for (const auto& [file_id, release] : unacknowledged_files_)
       file_ids.insert(file_ids.begin() + static_cast<int>(random_.draw_below(file_ids.size() + 1)), file_id);
@@ -157,14 +160,14 @@ class DeliveryTrial {
         unacknowledged_files_.erase(record->key.file.file_id);
     }
     if (step_ < kFaultyStepCount) race_with_product_cancellation(*ground->store);
-    known_stores_[node] = ground->store->get_announcement();
+    merge_known_stores(known_stores_[node], guard.get_announcement());
   }
 
   /// Uses another tenant. Each step offers a new file of the product.
-  void race_with_product_cancellation(GuardedStore& store) {
+  void race_with_product_cancellation(CatalogStore& store) {
     const FileKey product{"radar", "order"};
     if (!is_product_cancelled_ && draw_fault("product_cancellation", 0.3))
-      is_product_cancelled_ = cancel_product(store, product).has_value();
+      is_product_cancelled_ = store.cancel_product(product).has_value();
     const std::string file_id = fmt::format("member-{}", step_);
     const ByteView content = as_byte_view(file_id);
     ReleaseInfo release{file_id, content.size(), compute_sha256(content)};
@@ -175,60 +178,51 @@ class DeliveryTrial {
       result_.violations.push_back({Promise::IntactSingleRelease, file_id + " of a cancelled product is released"});
   }
 
-  static Result<ReleaseFeed> open_feed(FileSystem& file_system, std::string_view cursor) {
-    std::vector<std::unique_ptr<StoreBackend>> backends;
-    ASSIGN_OR_RETURN(backends.emplace_back(), open_directory_backend(file_system, kStore, {.is_read_only = true}));
-    return ReleaseFeed::open(std::move(backends), {.tenant = kTenant}, cursor);
-  }
-
-  /// A command knows its store only from its start, so the store is swapped only under one that is running.
-  auto allow_store_swap(const auto& call) {
-    may_swap_stores_ = true;
-    auto result = call();
-    may_swap_stores_ = false;
-    return result;
+  CommandProcess start_command() {
+    CommandProcess process{mount_disk()};
+    const auto open_store = [&file_system = *process.file_system, seed = random_()](const std::string& location) {
+      return Result<std::unique_ptr<BlobStore>>(open_directory_blob_store(file_system, location, {.seed = seed}));
+    };
+    process.catalog.reset(
+        new OpenCatalog{.database = connect_catalog(*process.file_system), .stores = StoreSet(open_store)});
+    return process;
   }
 
   Result<> read_log() {
-    if (!reader_.feed || reader_.file_system->is_killed()) {
-      if (is_store_swapped_) return {};
-      reader_.feed.reset();
-      reader_.file_system = mount_disk();
-      ASSIGN_OR_RETURN(reader_.feed, open_feed(*reader_.file_system, cursor_));
-    }
-    ASSIGN_OR_RETURN(const auto releases, allow_store_swap([&] { return reader_.feed->read_releases(); }));
-    for (const LedgerRecord& record : releases) ++log_counts_[record.key.file.file_id];
-    cursor_ = reader_.feed->encode_cursor();
+    const CommandProcess process = start_command();
+    ASSIGN_OR_RETURN(const CatalogReader reader, process.catalog->start_query());
+    const ReleaseQuery query{{kTenant}, ReleaseOrder::Log, cursor_, /*max_count=*/random_.draw_integer(1, kFileCount)};
+    ASSIGN_OR_RETURN(const ReleasePage page, read_release_page(reader, query));
+    for (const ListedRelease& release : page.releases) ++log_counts_[release.record.key.file.file_id];
+    cursor_ = page.cursor;
     return {};
   }
 
   Result<> start_delivery() {
-    DeliveryProcess& process = delivery_.emplace(DeliveryProcess{mount_disk()});
-    ASSIGN_OR_RETURN(process.store, open_directory_store(*process.file_system, kStore, {.is_read_only = true}));
-    ASSIGN_OR_RETURN(process.records, open_directory_backend(*process.file_system, kStore, {.seed = random_()}));
-    ASSIGN_OR_RETURN(process.check, StoreCheck::open(*process.records));
-    process.loop = std::make_unique<DeliveryLoop>(
-        DeliveryContext{kTenant, *process.store, *process.records, [&] { return process.check->check_store(); },
-                        &tenant_, std::bind_front(&SimulatedTenant::receive_event, &tenant_)},
-        DeliveryLoopSettings{
-            .open_feed = [&](std::string_view cursor, bool) { return open_feed(*process.file_system, cursor); },
+    CommandProcess& process = delivery_.emplace(start_command());
+    process.table = std::make_unique<DeliveryTable>(*process.catalog, kTenant);
+    RETURN_IF_ERROR(process.table->register_start(std::nullopt));
+    const auto report_failure = [this](std::string_view /*step*/, const std::string& subject, const Error& error) {
+      log_result(subject, Result<>(tl::unexpect, error));
+    };
+    process.scheduler = std::make_unique<DeliveryScheduler>(
+        *process.catalog, *process.table,
+        DeliveryTargets{&tenant_, std::bind_front(&SimulatedTenant::receive_event, &tenant_)},
+        SchedulerSettings{
             .report_delivery = [this](const auto&, const auto&) { ++result_.counts["files_delivered"]; },
             .report_product = [this](const auto&, auto state) { ++result_.counts[fmt::format("products_{}", state)]; },
-            .report_failure = [this](const auto& file_id,
-                                     const Error& error) { log_result(file_id, Result<>(tl::unexpect, error)); },
-            .thread_count = 1,
+            .report_failure = report_failure,
             .content_retention = content_retention_});
     return {};
   }
 
   Result<> deliver_files() {
-    if (!delivery_ || !delivery_->loop || delivery_->file_system->is_killed()) {
-      if (is_store_swapped_) return {};
-      RETURN_IF_ERROR(start_delivery());
-    }
+    if (!delivery_ || !delivery_->scheduler || delivery_->file_system->is_killed()) RETURN_IF_ERROR(start_delivery());
     for (bool has_more = true; has_more;) {
-      ASSIGN_OR_RETURN(
-          has_more, allow_store_swap([&] { return delivery_->loop->run_step(TimePoint(step_ * 1min), wall_time_); }));
+      may_swap_stores_ = true;
+      const Result<bool> result = delivery_->scheduler->run_step(TimePoint(step_ * 1min), wall_time_);
+      may_swap_stores_ = false;
+      ASSIGN_OR_RETURN(has_more, result);
     }
     return {};
   }
@@ -240,16 +234,14 @@ class DeliveryTrial {
             {Promise::IntactSingleRelease, fmt::format("the release log lists {} {} times", file_id, count)});
     }
     tenant_.finish_checks();
-    for (const char* directory : {"", ".crossflow/deliveries/", ".crossflow/delivery-retries/"}) {
-      for (const auto& [path, content] : read_tree(*observer_, fmt::format("{}/{}{}", kStore, directory, kTenant)))
-        result_.violations.push_back(
-            {Promise::Drain, fmt::format("{}{}{} outlasts its retention", directory, kTenant, path)});
-    }
+    for (const auto& [path, content] : read_tree(*observer_, fmt::format("{}/{}", kStore, kTenant)))
+      result_.violations.push_back({Promise::Drain, fmt::format("{}{} outlasts its retention", kTenant, path)});
   }
 
   TrialResult& result_;
   RandomChoices random_;
   SimulatedDisk disk_;
+  SimulatedCatalog catalog_;
   const std::unique_ptr<FileSystem> observer_ = disk_.mount_observer();
   double fault_probability_ = random_.draw_log_uniform(0.001, 0.03);  // For each operation.
   const Duration content_retention_ = random_.draw_element<Duration>({0s, 1h, 1000h});
@@ -263,14 +255,13 @@ class DeliveryTrial {
   std::map<std::string, ReleaseInfo> unacknowledged_files_;  // By file ID.
   std::optional<GroundProcess> grounds_[2];
   KnownStores known_stores_[2];
-  ReaderProcess reader_;
   std::string cursor_;
   std::map<std::string, int> log_counts_;  // By file ID.
   SimulatedTenant tenant_{result_, [this] {
                             return is_tenant_down_ ? make_error(ErrorCode::Io, "the tenant is down")
                                                    : inject_fault(*delivery_.value().file_system);
                           }};
-  std::optional<DeliveryProcess> delivery_;
+  std::optional<CommandProcess> delivery_;
 };
 
 }  // namespace

@@ -5,7 +5,8 @@
 
 namespace crossflow {
 
-/// Runs the stores of two ground nodes, a log reader and a delivery process on one simulated disk. Adds to `result`.
+/// Runs the stores of two ground nodes, a log reader and a delivery process on one simulated disk and catalog. Adds to
+/// `result`.
 void run_delivery_trial(std::uint64_t seed, TrialResult& result);
 
 }  // namespace crossflow

@@ -1,5 +1,5 @@
 // Operator errors that destroy only what a source or a neighbor can replace. They excuse no loss.
-#include "ground/store/store_backend.hpp"
+#include "ground/store/attempt.hpp"
 #include "testbed/fault_trials/file_tree.hpp"
 #include "testbed/fault_trials/operator_error.hpp"
 
@@ -18,7 +18,7 @@ class StagingOperatorError final : public OperatorError {
   using OperatorError::OperatorError;
 
   void apply_operator_error() override {
-    for (const std::string_view area : {"staging", "progress", "elections"}) {
+    for (const std::string_view area : {kStagingArea, kPublicationArea}) {
       const std::string directory =
           fmt::format("{}/{}/{}", get_simulated_store_directory(setup_.store_index), kStoreStateDirectory, area);
       setup_.kind == OperatorErrorKind::StagingDeleted ? delete_entries(directory) : flip_bits(directory);

@@ -17,21 +17,18 @@ enum class OperatorErrorKind : std::uint8_t {
   IndexRestored,
   StateEmpty,
   StateWrong,
-  // These change the permanent records of the store at `store_index`.
+  // These change the store at `store_index`, the catalog, or both.
   StoreEmpty,
   StoreWrong,
   StoreRestored,
-  GroundRestored,  ///< The store, the catalog, if any, and the state of every station and ground node.
-  LedgerPartlyDeleted,
-  StoreRecordDeleted,  ///< The format, the identity or the history.
+  GroundRestored,  ///< The store, the catalog, and the state of every station and ground node.
+  CatalogRestored,
+  CatalogLost,
   // These destroy nothing that cannot be replaced.
   StagingDeleted,
   StagingDamaged,
   StateDamaged,  ///< Everything but the spool, on any node.
   KeyCloned,
-  // These need a catalog, which has no LedgerPartlyDeleted and no StoreRecordDeleted.
-  CatalogRestored,
-  CatalogLost,
   CatalogOutage
 };
 inline constexpr std::size_t kOperatorErrorKindCount = static_cast<std::size_t>(OperatorErrorKind::CatalogOutage) + 1;
@@ -112,8 +109,6 @@ class OperatorError {
 
 // One for each group of kinds.
 std::unique_ptr<OperatorError> make_spool_operator_error(const OperatorErrorSetup& setup,
-                                                         const OperatorErrorContext& context);
-std::unique_ptr<OperatorError> make_store_operator_error(const OperatorErrorSetup& setup,
                                                          const OperatorErrorContext& context);
 std::unique_ptr<OperatorError> make_catalog_operator_error(const OperatorErrorSetup& setup,
                                                            const OperatorErrorContext& context);

@@ -16,8 +16,8 @@ class OperatorErrorGenerator {
     // The refusal check does not know of the files that a backup or a repeated submission adds to a small spool.
     if (scenario_.spool_bytes < Scenario().spool_bytes || !random_.draw_event(kOperatorErrorProbability)) return {};
     if (random_.draw_event(0.8)) add_spool_operator_error(draw_kind(SpoolEmpty, StateWrong));
-    if (random_.draw_event(0.7)) add_operator_error(draw_kind(StoreEmpty, StoreRecordDeleted), draw_node());
-    add_catalog_errors();
+    if (random_.draw_event(0.7)) add_operator_error(draw_kind(StoreEmpty, CatalogLost), draw_node());
+    if (random_.draw_event(0.5)) add_operator_error(CatalogOutage, draw_node());
     for (const OperatorErrorKind kind : {StagingDeleted, StagingDamaged, StateDamaged, StateDamaged}) {
       if (random_.draw_event(0.25)) add_operator_error(kind, draw_node());
     }
@@ -30,15 +30,6 @@ class OperatorErrorGenerator {
   OperatorErrorKind draw_kind(OperatorErrorKind first, OperatorErrorKind last) {
     return static_cast<OperatorErrorKind>(
         random_.draw_integer(static_cast<std::uint32_t>(first), static_cast<std::uint32_t>(last)));
-  }
-
-  void add_catalog_errors() {
-    using enum OperatorErrorKind;
-    for (OperatorErrorSetup& operator_error : operator_errors_) {
-      if (operator_error.kind == LedgerPartlyDeleted) operator_error.kind = CatalogRestored;
-      if (operator_error.kind == StoreRecordDeleted) operator_error.kind = CatalogLost;
-    }
-    if (random_.draw_event(0.5)) add_operator_error(CatalogOutage, draw_node());
   }
 
   NodeIndex draw_node() { return random_.draw_below(scenario_.nodes.size()); }

@@ -10,12 +10,10 @@ constexpr double kResolutionIntervalSeconds = 3;
 
 std::string get_count_name(OperatorErrorKind kind) {
   static constexpr std::string_view kNames[] = {
-      "spool_empty",          "spool_wrong",           "spool_restored",       "spool_overwritten",
-      "spool_partly_deleted", "index_damaged",         "index_restored",       "state_empty",
-      "state_wrong",          "store_empty",           "store_wrong",          "store_restored",
-      "ground_restored",      "ledger_partly_deleted", "store_record_deleted", "staging_deleted",
-      "staging_damaged",      "state_damaged",         "key_cloned",           "catalog_restored",
-      "catalog_lost",         "catalog_outage"};
+      "spool_empty",     "spool_wrong",     "spool_restored",  "spool_overwritten", "spool_partly_deleted",
+      "index_damaged",   "index_restored",  "state_empty",     "state_wrong",       "store_empty",
+      "store_wrong",     "store_restored",  "ground_restored", "catalog_restored",  "catalog_lost",
+      "staging_deleted", "staging_damaged", "state_damaged",   "key_cloned",        "catalog_outage"};
   static_assert(std::size(kNames) == kOperatorErrorKindCount);
   return fmt::format("mistake_{}", kNames[static_cast<std::size_t>(kind)]);
 }
@@ -23,11 +21,9 @@ std::string get_count_name(OperatorErrorKind kind) {
 std::unique_ptr<OperatorError> make_operator_error(const OperatorErrorSetup& setup,
                                                    const OperatorErrorContext& context) {
   if (setup.kind <= OperatorErrorKind::StateWrong) return make_spool_operator_error(setup, context);
-  if (context.simulation.get_catalog() != nullptr &&
-      (setup.kind <= OperatorErrorKind::GroundRestored || setup.kind >= OperatorErrorKind::CatalogRestored))
+  if (setup.kind <= OperatorErrorKind::CatalogLost || setup.kind == OperatorErrorKind::CatalogOutage)
     return make_catalog_operator_error(setup, context);
-  return setup.kind <= OperatorErrorKind::StoreRecordDeleted ? make_store_operator_error(setup, context)
-                                                             : make_lossless_operator_error(setup, context);
+  return make_lossless_operator_error(setup, context);
 }
 
 /// A spool also has a fault while its disk fails, which is no alarm.
@@ -47,7 +43,7 @@ std::vector<Alarm> list_alarms(Simulation& simulation) {
     if (host.get_ground_node() == nullptr) continue;
     const std::vector<StoreReport> reports = host.get_ground_node()->get_store_supervisor().get_reports();
     for (std::size_t index = 0; index < reports.size(); ++index) {
-      if (const auto& fault = reports[index].condition.fault; fault && fault->code == ErrorCode::Conflict)
+      if (const auto& fault = reports[index].fault; fault && fault->code == ErrorCode::Conflict)
         alarms.push_back({Alarm::Subject::Store, node, index, fault->message});
       for (const FileKey& key : reports[index].unresolved_files)
         alarms.push_back(
@@ -63,13 +59,8 @@ class SimulatedOperator {
       : context_(context) {
     for (const OperatorErrorSetup& setup : setups) incidents_.push_back({setup, make_operator_error(setup, context)});
     FaultCounts& counts = context.record.counts;
-    for (std::size_t index = 0; index < kOperatorErrorKindCount; ++index) {
-      using enum OperatorErrorKind;
-      const auto kind = static_cast<OperatorErrorKind>(index);
-      if (context.simulation.get_catalog() != nullptr ? kind != LedgerPartlyDeleted && kind != StoreRecordDeleted
-                                                      : kind < CatalogRestored)
-        counts[get_count_name(kind)] = 0;
-    }
+    for (std::size_t index = 0; index < kOperatorErrorKindCount; ++index)
+      counts[get_count_name(static_cast<OperatorErrorKind>(index))] = 0;
     counts["mistakes"] = setups.size();
   }
 

@@ -1,1 +1,1 @@
-crossflow_add_module(simulated_catalog crossflow_database crossflow_simulated_disk)
+crossflow_add_module(simulated_catalog crossflow_catalog crossflow_simulated_disk)

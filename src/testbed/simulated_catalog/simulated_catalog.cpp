@@ -52,4 +52,26 @@ void SimulatedCatalog::start_server(SimulatedDisk snapshot) {
                                               fmt::format("{}#{}", ++incarnation_count_, history_count_));
 }
 
+CatalogSettings make_simulated_settings(std::shared_ptr<Database> database, FileSystem& file_system,
+                                        const std::vector<std::string>& directories,
+                                        const DeliveryStoreSettings& store_settings, Clock read_clock) {
+  CatalogSettings settings{
+      .database = std::move(database), .read_clock = std::move(read_clock), .challenge_duration = {}};
+  for (const std::string& directory : directories) {
+    DeliveryStoreSettings blob_settings = store_settings;
+    blob_settings.seed = derive_seed(store_settings.seed, settings.locations.size());
+    settings.locations.push_back({open_directory_blob_store(file_system, directory, blob_settings)});
+  }
+  return settings;
+}
+
+std::unique_ptr<CatalogStore> open_simulated_store(std::shared_ptr<Database> database, FileSystem& file_system,
+                                                   const std::vector<std::string>& directories,
+                                                   const DeliveryStoreSettings& store_settings, NodeId node) {
+  CatalogSettings settings = make_simulated_settings(std::move(database), file_system, directories, store_settings,
+                                                     [] { return TimePoint(); });
+  settings.takeover_delay = {};
+  return std::make_unique<CatalogStore>(std::move(settings), store_settings, node);
+}
+
 }  // namespace crossflow

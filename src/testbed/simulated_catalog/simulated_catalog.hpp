@@ -2,7 +2,7 @@
 #pragma once
 
 #include "base/core/random.hpp"
-#include "ground/database/database.hpp"
+#include "ground/catalog/catalog_store.hpp"
 #include "testbed/simulated_disk/simulated_disk.hpp"
 
 namespace crossflow {
@@ -53,5 +53,14 @@ class SimulatedCatalog {
   CatalogFaults faults_;
   Random random_{0};
 };
+
+/// Returns the settings of one process, whose stores are `directories`. `file_system` must outlive them.
+CatalogSettings make_simulated_settings(std::shared_ptr<Database> database, FileSystem& file_system,
+                                        const std::vector<std::string>& directories,
+                                        const DeliveryStoreSettings& store_settings, Clock read_clock);
+/// For a process without a clock, which therefore closes a session as soon as that blocks a file. Performs no I/O.
+std::unique_ptr<CatalogStore> open_simulated_store(std::shared_ptr<Database> database, FileSystem& file_system,
+                                                   const std::vector<std::string>& directories,
+                                                   const DeliveryStoreSettings& store_settings = {}, NodeId node = 1);
 
 }  // namespace crossflow

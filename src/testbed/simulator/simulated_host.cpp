@@ -128,12 +128,7 @@ Result<> SimulatedHost::start_process(TimePoint now) {
     process.content_handler = std::make_unique<ChargedContentHandler>(
         select_content_handler(settings.symbol_format.has_payload), *process.executor);
     store_settings.content_handler = process.content_handler.get();
-    GroundStores stores{.settings = store_settings};
-    for (std::size_t index = 0; index < environment_.store_count; ++index) {
-      stores.locations.push_back(
-          make_directory_location(*process.store_file_system, get_simulated_store_directory(index)));
-    }
-    if (environment_.catalog != nullptr) stores.catalog = connect_catalog(store_settings);
+    const GroundStores stores{connect_catalog(store_settings), store_settings};
     ASSIGN_OR_RETURN(process.node, GroundNode::open(settings, environment, stores, this, process_time));
   }
   if (process.has_crashed()) return make_error(ErrorCode::Io, "the process crashed while it started");
@@ -167,15 +162,11 @@ CatalogSettings SimulatedHost::connect_catalog(const DeliveryStoreSettings& stor
     count_operation(nullptr);
     return process_->has_crashed() ? make_error(ErrorCode::Unavailable, "the process is killed") : Result<>();
   };
-  CatalogSettings settings{
-      .database = environment_.catalog->connect(hook), .read_clock = [this] { return now_; }, .challenge_duration = {}};
-  for (std::size_t index = 0; index < environment_.store_count; ++index) {
-    DeliveryStoreSettings blob_settings = store_settings;
-    blob_settings.seed = derive_seed(store_settings.seed, index);
-    settings.locations.push_back(
-        {open_directory_blob_store(*process_->store_file_system, get_simulated_store_directory(index), blob_settings)});
-  }
-  return settings;
+  std::vector<std::string> directories;
+  for (std::size_t index = 0; index < environment_.store_count; ++index)
+    directories.push_back(get_simulated_store_directory(index));
+  return make_simulated_settings(environment_.catalog->connect(hook), *process_->store_file_system, directories,
+                                 store_settings, [this] { return now_; });
 }
 
 SharedStoreSpeed* SimulatedHost::find_store_speed(std::string_view path) const {

@@ -20,7 +20,6 @@
 
 namespace crossflow {
 
-struct CatalogSettings;
 struct DeliveryStoreSettings;
 class GroundNode;
 class Node;
@@ -70,7 +69,7 @@ struct HostEnvironment {
   std::shared_ptr<RoundCache> round_cache = std::make_shared<RoundCache>();
   std::shared_ptr<SummaryCodec> summary_codec = make_summary_codec(scenario);
   std::span<SharedStoreSpeed> store_speeds;  ///< Of the first stores; further ones are unlimited.
-  SimulatedCatalog* catalog = nullptr;       ///< Null for a fleet without one.
+  SimulatedCatalog* catalog = nullptr;
 };
 
 /// Different hosts may step on different threads, except that ground nodes share the store's disk. All times are

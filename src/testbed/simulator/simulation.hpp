@@ -43,7 +43,7 @@ class Simulation {
   [[nodiscard]] const std::set<RowIndex>& get_unfinished_rows() const { return sources_.get_unfinished_rows(); }
   [[nodiscard]] FaultCounts get_fault_counts() const { return injector_.get_counts(); }
   SimulatedDisk& get_store_disk() { return store_disk_; }
-  SimulatedCatalog* get_catalog() { return catalog_.get(); }
+  SimulatedCatalog& get_catalog() { return catalog_; }
   std::deque<SimulatedHost>& get_hosts() { return constellation_.get_hosts(); }
   StoreAuditor& get_store_auditor() { return store_; }
   SourceAuditor& get_source_auditor() { return sources_; }
@@ -62,7 +62,7 @@ class Simulation {
 
   RunRecorder recorder_;
   SimulatedDisk store_disk_;
-  std::unique_ptr<SimulatedCatalog> catalog_;
+  SimulatedCatalog catalog_;
   std::vector<SharedStoreSpeed> store_speeds_;
   std::set<double> limit_transitions_s_;
   HostEnvironment environment_;

@@ -1,7 +1,7 @@
 #include "testbed/simulator/store_auditor.hpp"
 
 #include "base/file_system/file_hash.hpp"
-#include "ground/store/store_backend.hpp"
+#include "ground/store/attempt.hpp"
 
 namespace crossflow {
 namespace {

@@ -8,8 +8,7 @@
 #include "fleet/operations/command_queue.hpp"
 #include "fleet/operations/fleet_table.hpp"
 #include "fleet/telemetry/telemetry_reporter.hpp"
-#include "ground/ledger/store_backends/open_store.hpp"
-#include "ground/store/store_backend.hpp"
+#include "testbed/simulated_catalog/simulated_catalog.hpp"
 #include "testbed/virtual_fleet/test_fleet.hpp"
 
 namespace crossflow {
@@ -25,8 +24,6 @@ struct OperatedProcess final : OperationsEndpoint {
 
   OperationsRouter& router;
   TelemetryReporter reporter;
-  std::unique_ptr<SimulatedFileSystem> store_file_system;
-  std::unique_ptr<StoreBackend> store;
   std::optional<CommandRunner> runner;
   std::optional<FleetTable> table;
   std::optional<CommandQueue> queue;
@@ -44,6 +41,7 @@ struct OperatedFleet : VirtualTimeDriver {
         ground_id(satellites + stations),
         mesh(ground_id + ground_count),
         processes(ground_id + ground_count) {
+    recover_catalog();
     for (NodeId id = 0; id < processes.size(); ++id) {
       mesh.nodes[id].role = id >= ground_id ? Role::Ground : id < satellite_count ? Role::Satellite : Role::Station;
       restart_node(id);
@@ -52,15 +50,16 @@ struct OperatedFleet : VirtualTimeDriver {
     }
   }
 
-  /// Mounts the store again after it has lost power.
+  /// As a ground node's check, and as the operator if the store has seen a later state of the catalog.
+  void recover_catalog() {
+    if (store->get_guard().check_catalog()) return;
+    CROSSFLOW_CHECK(store->get_guard().adopt_stores(std::nullopt, /*may_create=*/false));
+    CROSSFLOW_CHECK(store->get_guard().check_catalog());
+  }
+
   Result<> access_store(OperatedProcess& process, const RecordAccessor& access) {
     if (!process.reaches_store) return make_error(ErrorCode::Unavailable, "the store is unreachable");
-    if (!process.store || process.store_file_system->is_killed()) {
-      process.store.reset();
-      process.store_file_system = store_disk.mount_file_system();
-      ASSIGN_OR_RETURN(process.store, open_directory_backend(*process.store_file_system, "store", {.seed = random()}));
-    }
-    return access_backend_records(*process.store, access);
+    return access_catalog_records(*database, access);
   }
 
   /// Cuts the node's power, calls `change_disk`, and starts the node with the same neighbors.
@@ -231,7 +230,10 @@ struct OperatedFleet : VirtualTimeDriver {
   const NodeId satellite_count;
   const NodeId ground_id;
   NodeId selected_ground_id = ground_id;  // The one that the operator uses.
-  SimulatedDisk store_disk{0};
+  SimulatedCatalog catalog;
+  const std::shared_ptr<Database> database = catalog.connect();
+  const std::unique_ptr<FileSystem> store_file_system = SimulatedDisk(0).mount_observer();
+  const std::unique_ptr<CatalogStore> store = open_simulated_store(database, *store_file_system, {"store"});
   const std::unique_ptr<Credentials> signer =
       make_simulated_credentials({900'001, Role::Ground, "operator"}, {.is_operator = true});
   CancellationRecorder::CancelFunction cancel_in_ledger = [](const commands::Command&, const auto& finish) {

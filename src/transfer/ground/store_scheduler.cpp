@@ -295,7 +295,16 @@ bool StoreScheduler::end_segment_job(StoreQueue& queue, const SegmentJob& job, S
 }
 
 void StoreScheduler::finish_segment_job(StoreQueue& queue, SegmentJob job, TimePoint now) {
-  if (!end_segment_job(queue, job, get_outcome(job, now), now)) return;
+  if (!end_segment_job(queue, job, get_outcome(job, now), now)) {
+    // The job that has replaced this one only finds the record, so it would not count the release.
+    for (std::size_t index = 0; index < job.results.size(); ++index) {
+      const StreamHeader& header = *job.streams[index].assembly->get_header();
+      if (job.results[index] && job.results[index]->released_file)
+        listener_.on_query_finished({.source = header.source_id, .key = header.key, .upload_id = header.upload_id},
+                                    *job.results[index], now);
+    }
+    return;
+  }
   stalls_.record_write(find_content_store_index(job.get_first_file()), now - job.start_time);
   for (const auto& [probe, result] : job.probe_results) monitor_.record_probe(probe, result, job.start_time, now);
   for (std::size_t index = 0; index < job.results.size(); ++index) {
@@ -312,7 +321,8 @@ void StoreScheduler::finish_segment_job(StoreQueue& queue, SegmentJob job, TimeP
         queues_[store_index].commits.add_query(
             {.source = header.source_id, .key = header.key, .needs_report = false, .upload_id = header.upload_id});
     } else if (is_store_failure(result)) {
-      monitor_.record_write_failure(store_index, result.error().error, now);
+      if (is_health_evidence(result.error().error))
+        monitor_.record_write_failure(store_index, result.error().error, now);
       record_error(store_index, result.error().error, now);
     } else if (result.error().step == SegmentFailure::Step::Publish) {
       record_call_failure(store_index, result.error().error, now);

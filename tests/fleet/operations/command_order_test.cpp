@@ -12,10 +12,10 @@ using enum CommandState;
 TEST_F(OperationsTest, OrderedCommandThatTheLogCannotTakeNeverRuns) {
   ASSERT_EQ(wait_for_command(submit_ordered_command(make_command(0)).value(), 5s), Succeeded);
   run_for(3s);
-  store_disk.set_faults({.is_full = true});
+  catalog.set_faults({.is_down = true});
   EXPECT_FALSE(submit_ordered_command(make_command(0)));
   EXPECT_EQ(wait_for_command(submit_command(make_cancellation("scene")).value(), 5s), Succeeded);
-  store_disk.set_faults({});
+  catalog.set_faults({});
   run_for(20s);
   EXPECT_EQ(attempts.size(), 2);
 }
@@ -87,21 +87,17 @@ TEST_F(OperationsTest, EndOfAnUploadKeepsTheContentsOfTheNextSubmission) {
   EXPECT_TRUE(submit_ordered_command(next));
 }
 
-TEST_F(OperationsTest, ConfirmedCommandWaitsForTheRestoreOfTheLog) {
-  const auto file_system = store_disk.mount_file_system();
-  for (const bool is_restored : {true, false}) {
-    set_downlink(0);
-    const std::uint64_t id = submit_ordered_command(make_command(0)).value();
-    ASSERT_TRUE(file_system->rename_path("store/.crossflow/commands", "backup"));
-    run_for(1min);
-    set_downlink(1000);
-    if (is_restored) {
-      ASSERT_TRUE(file_system->rename_path("backup", "store/.crossflow/commands"));
-    }
-    EXPECT_EQ(wait_for_command(id, 61min) == Succeeded, is_restored);
-  }
-  run_for(1min);
-  EXPECT_EQ(wait_for_command(submit_ordered_command(make_command(0)).value(), 10s), Succeeded);
+TEST_F(OperationsTest, CommandThatARestoreHasLostFailsAndBlocksNoLaterOne) {
+  run_for(3s);
+  const SimulatedDisk backup = catalog.take_snapshot();
+  set_downlink(0);
+  const std::uint64_t id = submit_ordered_command(make_command(0)).value();
+  catalog.restore_snapshot(backup.take_snapshot());
+  recover_catalog();
+  EXPECT_EQ(wait_for_command(id, 1min), Failed);
+  set_downlink(1000);
+  EXPECT_EQ(wait_for_command(submit_ordered_command(make_command(0)).value(), 20s), Succeeded);
+  EXPECT_EQ(attempts.size(), 1);
 }
 
 TEST_F(OperationsTest, FastClockOfTheSignerDoesNotShortenTheAgeOfACommand) {
@@ -207,84 +203,17 @@ TEST_F(OperationsTest, RestoreThatLacksOnlyResultsAndLogRequestsBlocksNoCommand)
   set_downlink(0);
   const std::uint64_t id = submit_ordered_command(make_command(0)).value();
   run_for(3s);
-  const SimulatedDisk backup = store_disk.take_snapshot();
+  const SimulatedDisk backup = catalog.take_snapshot();
   set_downlink(1000);
   commands::Command logs = make_command(0);
   logs.mutable_fetch_logs();
   ASSERT_EQ(wait_for_command(submit_ordered_command(logs).value(), 10s), Succeeded);
   ASSERT_EQ(wait_for_command(id, 10s), Succeeded);
   run_for(3s);
-  get_ground().store.reset();
-  get_ground().store_file_system.reset();
-  store_disk = backup;
+  catalog.restore_snapshot(backup.take_snapshot());
+  recover_catalog();
   run_for(3s);
   EXPECT_TRUE(submit_ordered_command(make_command(0)));
-}
-
-/// Restores the command log over itself, and confirms a command while the log still lacks its last entries.
-class LogRestoreTest : public OperationsTest {
- protected:
-  /// Gives the log `command_count` commands, and removes all but `restored_count` of its entries.
-  void start_restore(int command_count, int restored_count) {
-    for (int count = 0; count < command_count; ++count) {
-      commands::Command logs = make_command(0);
-      logs.mutable_fetch_logs();
-      EXPECT_EQ(wait_for_command(submit_ordered_command(logs).value(), 10s), Succeeded);
-    }
-    set_downlink(0);
-    run_for(3s);
-    const std::string directory = "store/.crossflow/commands/log.1/";
-    const std::vector<std::string> names = file_system->list_directory(directory).value();
-    for (const std::string& name : names) backup[directory + name] = *read_whole_file(*file_system, directory + name);
-    for (const auto& [path, contents] : backup | std::views::drop(restored_count))
-      EXPECT_TRUE(file_system->remove_path(path));
-  }
-
-  void finish_restore() {
-    for (const auto& [path, contents] : backup) EXPECT_TRUE(replace_file(*file_system, path, contents));
-  }
-
-  /// Returns that command's state on a ground node that starts afterwards, or Failed if it lacks the command.
-  CommandState run_restore(bool restarts_ground_node) {
-    start_restore(/*command_count=*/3, /*restored_count=*/1);
-    if (restarts_ground_node) restart_node(ground_id);
-    run_for(3s);
-    const std::uint64_t id = submit_ordered_command(make_command(0)).value();
-    EXPECT_TRUE(is_confirmed(id));
-    finish_restore();
-    return wait_after_restart(id);
-  }
-
-  CommandState wait_after_restart(std::uint64_t id) {
-    run_for(3s);
-    restart_node(ground_id);
-    set_downlink(1000);
-    EXPECT_TRUE(synchronize_log());
-    return get_ground().queue->get_command(id) ? wait_for_command(id, 20s) : Failed;
-  }
-
-  const std::unique_ptr<SimulatedFileSystem> file_system = store_disk.mount_file_system();
-  std::map<std::string, Bytes> backup;
-};
-
-TEST_F(LogRestoreTest, RestoreInPlaceOverwritesNoNewCommand) {
-  EXPECT_EQ(run_restore(/*restarts_ground_node=*/false), Succeeded);
-}
-
-TEST_F(LogRestoreTest, RestoreInPlaceOfALongLogHidesNoNewCommand) {
-  start_restore(/*command_count=*/200, /*restored_count=*/0);
-  run_for(3s);
-  EXPECT_FALSE(submit_ordered_command(make_command(0)));
-  finish_restore();
-  EXPECT_EQ(wait_after_restart(submit_ordered_command(make_command(0)).value()), Succeeded);
-}
-
-TEST_F(LogRestoreTest, LongLogThatDoesNotReturnBlocksCommandsForOneHour) {
-  start_restore(/*command_count=*/200, /*restored_count=*/0);
-  run_for(3s);
-  EXPECT_FALSE(synchronize_log());
-  run_for(61min);
-  EXPECT_EQ(wait_after_restart(submit_ordered_command(make_command(0)).value()), Succeeded);
 }
 
 TEST(CommandLookupTest, CommandOfAnotherGroundNodeIsUnknownOnlyAfterAReadOfTheLog) {
@@ -347,11 +276,6 @@ TEST_F(OperationsTest, CancellationWithAnUnconfirmedExpiryBlocksNoLaterCommand) 
 }
 
 // The following tests are expected to fail. docs/known-issues.md describes these known issues.
-
-TEST_F(LogRestoreTest, RestoreInPlaceOverwritesNoCommandOfANodeThatStartsMeanwhile) {
-  const CommandState state = run_restore(/*restarts_ground_node=*/true);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(state, Succeeded), "state");
-}
 
 TEST_F(OperationsTest, CommandWhoseReplyWasLostDoesNotRunAgainAfterARestore) {
   const SimulatedDisk backup = mesh.nodes[0].disk.take_snapshot();

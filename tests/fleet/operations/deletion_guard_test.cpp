@@ -186,7 +186,7 @@ TEST_F(DeletionGuardTest, CopyCommandsAreLimitedUntilTheLogIsRemoved) {
   EXPECT_EQ(refused.error().code, ErrorCode::NoSpace);
   EXPECT_EQ(wait_for_command(submit_ordered_command(make_cancellation("scene")).value(), 20s), Succeeded);
 
-  ASSERT_TRUE(store_disk.mount_file_system()->rename_path("store/.crossflow/commands/log.1", "removed"));
+  ASSERT_TRUE(database->run_write({{"DELETE FROM documents WHERE name LIKE 'commands/log.1/%'"}}));
   restart_node(ground_id);
   run_for(5s);
   EXPECT_EQ(wait_for_command(submit_ordered_command(make_export("further")).value(), 20s), Succeeded);

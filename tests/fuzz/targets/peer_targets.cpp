@@ -6,12 +6,12 @@
 #include "base/wire/little_endian.hpp"
 #include "base/wire/packet.hpp"
 #include "fleet/agent/fleet_agent.hpp"
-#include "ground/ledger/store_backends/open_store.hpp"
 #include "node/ground/ground_node.hpp"
 #include "node/ground/station_node.hpp"
 #include "node/satellite/satellite_node.hpp"
 #include "tests/fuzz/targets/fuzz_host.hpp"
 #include "tests/fuzz/targets/fuzz_target.hpp"
+#include "tests/support/test_stores.hpp"
 
 namespace crossflow {
 namespace {
@@ -114,7 +114,7 @@ class NodeChain {
     hosts_.emplace_back(kSatelliteCount, Role::Station);
     hosts_.emplace_back(kSatelliteCount + 1, Role::Ground);
     hosts_.front().settings.domain = "outer";
-    store_ = require_value(open_directory_store(*store_file_system_, "store", {}));
+    store_ = open_test_store(catalog_, *store_file_system_);
     require_value(open_nodes());
   }
 
@@ -144,8 +144,10 @@ class NodeChain {
     const Role role = host.credentials.get_identity().role;
     if (role == Role::Satellite) return SatelliteNode::open(host.settings, host.make_environment(), now_);
     if (role == Role::Station) return StationNode::open(host.settings, host.make_environment(), now_);
-    return GroundNode::open(host.settings, host.make_environment(),
-                            {{make_directory_location(*store_file_system_, "store")}, {.seed = host.random()}},
+    const DeliveryStoreSettings settings{.seed = host.random()};
+    const CatalogSettings catalog =
+        make_simulated_settings(catalog_.connect(), *store_file_system_, {"store"}, settings, [this] { return now_; });
+    return GroundNode::open(host.settings, host.make_environment(), {catalog, settings},
                             /*observer=*/nullptr, now_);
   }
 
@@ -219,6 +221,7 @@ class NodeChain {
   TimePoint now_;
   std::deque<FuzzHost> hosts_;
   std::unique_ptr<FileSystem> store_file_system_ = SimulatedDisk(1).mount_file_system();
+  SimulatedCatalog catalog_;
   std::unique_ptr<DeliveryStore> store_;
   std::vector<std::unique_ptr<Node>> nodes_;
 };

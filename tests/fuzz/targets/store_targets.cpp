@@ -2,21 +2,11 @@
 #include <mutex>
 
 #include "base/core/timestamp.hpp"
-#include "ground/ledger/release_protocol/batch_journal.hpp"
-#include "ground/ledger/rollback_detection/file_id_marks.hpp"
-#include "ground/ledger/rollback_detection/guarded_store.hpp"
-#include "ground/ledger/rollback_detection/store_history.hpp"
-#include "ground/ledger/store_backends/open_store.hpp"
-#include "ground/ledger/store_backends/record_pack.hpp"
-#include "ground/ledger/store_backends/segment_records.hpp"
-#include "ground/releases/release_feed.hpp"
-#include "ground/releases/tenant_delivery.hpp"
 #include "ground/s3/aws_credential_sources.hpp"
 #include "ground/s3/aws_profile.hpp"
-#include "ground/store/store_identity.hpp"
-#include "testbed/simulated_disk/simulated_disk.hpp"
 #include "tests/fuzz/targets/fuzz_target.hpp"
 #include "tests/ground/store/mock_s3_server.hpp"
+#include "tests/support/test_stores.hpp"
 
 namespace crossflow {
 namespace {
@@ -33,25 +23,6 @@ bool run_ledger_record(std::string_view text) {
   return record.has_value();
 }
 
-bool run_store_record(std::string_view text) {
-  const Result<HistoryEntry> entry = parse_history_entry(text);
-  if (entry) CROSSFLOW_CHECK(parse_history_entry(encode_history_entry(*entry)).value() == *entry);
-  return entry || parse_store_identity(std::string(text));
-}
-
-bool run_file_id_mark(std::string_view text) {
-  const HistoryHeads heads = parse_mark(text);
-  CROSSFLOW_CHECK(parse_mark(encode_mark(heads)) == heads);
-  for (const auto& [chain, number] : heads) CROSSFLOW_CHECK(count_earlier_entries(heads, chain) == number);
-  return !heads.empty();
-}
-
-bool run_record_pack(std::string_view text) { return find_packed_record(text, "log/tenant/second").has_value(); }
-
-bool run_segment_marker(std::string_view text) {
-  return !parse_segment_markers(std::vector{std::string(text)}).empty();
-}
-
 bool run_s3_field(std::string_view text) {
   CROSSFLOW_CHECK(decode_listed_key(std::string(text)).size() <= text.size());
   const std::optional<Digest> digest = parse_s3_checksum(text);
@@ -65,37 +36,6 @@ bool run_aws_credentials(std::string_view text) {
   if (credentials)
     CROSSFLOW_CHECK((credentials->access_key_id + credentials->session_token).find('\n') == std::string::npos);
   return credentials || !parse_aws_profile(text, "default").empty();
-}
-
-bool run_delivery_record(std::string_view text) {
-  const auto entry = parse_release_log_entry(text);
-  if (entry) {
-    std::string lines;
-    for (const LedgerRecord& record : entry->releases) lines += encode_ledger_record(record);
-    CROSSFLOW_CHECK(parse_release_log_entry(encode_release_log_entry(entry->latest_release_time, lines)).value() ==
-                    *entry);
-  }
-  const auto copy = parse_copy_record(text);
-  if (copy) CROSSFLOW_CHECK(parse_copy_record(encode_copy_record(*copy)).value() == *copy);
-  const auto file_system = SimulatedDisk(1).mount_file_system();
-  std::vector<std::unique_ptr<StoreBackend>> backends;
-  require_value(open_directory_store(*file_system, "store", {}));
-  backends.push_back(require_value(open_directory_backend(*file_system, "store", {.is_read_only = true})));
-  return entry || copy || ReleaseFeed::open(std::move(backends), {}, /*cursor=*/text);
-}
-
-bool run_batch_journal(std::string_view text) {
-  const auto file_system = SimulatedDisk(1).mount_file_system();
-  const auto backend = require_value(open_directory_backend(*file_system, "store", {}));
-  require_value(backend->create_record("batches/record", std::string(text)));
-  bool has_attempt = false;
-  require_value(BatchJournal(*backend, /*seed=*/1).collect_records([&](const Attempt& attempt) {
-    const std::filesystem::path key = attempt.get_key(kStagingArea);
-    CROSSFLOW_CHECK(key.lexically_normal().parent_path().parent_path() == kStagingArea);
-    has_attempt = true;
-    return true;
-  }));
-  return has_attempt;
 }
 
 /// Aborts if an operation leaves the store, or enters the directory of a tenant other than `tenant`.
@@ -121,7 +61,8 @@ bool run_names(std::string_view text) {
   const FileKey& key = file.key.file;
 
   const auto file_system = SimulatedDisk(1).mount_file_system();
-  const auto store = require_value(open_directory_store(*file_system, "store", {}));
+  SimulatedCatalog catalog;
+  const auto store = open_test_store(catalog, *file_system);
   confine_paths(*file_system, key.tenant);
   if (!file.deliver_file(*store)) return false;
   CROSSFLOW_CHECK(require_value(store->list_tenants()) == std::vector{key.tenant});
@@ -152,35 +93,40 @@ bool run_store_workload(DeliveryStore& store, const std::function<void()>& inter
 
 bool run_directory_script(MessageMutator& mutator) {
   const auto file_system = SimulatedDisk(1).mount_file_system();
-  const auto store = require_value(open_directory_store(*file_system, "store", {}));
+  SimulatedCatalog catalog;
+  const auto store = open_test_store(catalog, *file_system);
   confine_paths(*file_system, std::nullopt);
   const bool is_complete = run_store_workload(*store, [&] { mutate_tree(*file_system, "store", mutator); });
   file_system->set_operation_hook({});
-  return open_directory_store(*file_system, "store", {.seed = 1}) && is_complete;
+  return is_complete;
 }
 
-/// Covers the identity, the history, the marks, and the markers of a lost and replaced attempt.
-bool run_guarded_script(MessageMutator& mutator) {
+/// Gives the store releases, a cancellation, a second epoch and an open session.
+void fill_store(SimulatedCatalog& catalog, FileSystem& file_system) {
+  CROSSFLOW_CHECK(run_store_workload(*open_test_store(catalog, file_system), [&] { catalog.restart_server(); }) ||
+                  run_store_workload(*open_test_store(catalog, file_system, {.seed = 1}), [] {}));
+}
+
+/// Rebuilds a lost catalog from the store.
+bool rebuild_catalog(FileSystem& file_system) {
+  SimulatedCatalog catalog;
+  const auto store = open_simulated_store(catalog.connect(), file_system, {"store"}, {.seed = 2});
+  std::ignore = store->get_guard().check_catalog();
+  return store->get_guard().adopt_stores(std::nullopt, /*may_create=*/false) && run_store_workload(*store, [] {});
+}
+
+bool run_recovery_script(MessageMutator& mutator) {
   const auto file_system = SimulatedDisk(1).mount_file_system();
-  const StoreLocation location = make_directory_location(*file_system, "store");
-  const SampleFile file({"tenant", "file"}, 1, 10);
-  GuardedStore store(location, {}, {.seed = 1}, /*node=*/1);
-  require_value(store.check_store());
-  require_value(file_system->open_file("store/tenant", OpenMode::Create));
-  CROSSFLOW_CHECK(!file.deliver_file(store));
-  for (const char* path : {"store/tenant", "store/.crossflow/staging/tenant"})
-    require_value(remove_tree(*file_system, path));
-  for (int try_count = 0; !file.deliver_file(store); ++try_count) CROSSFLOW_CHECK(try_count < 4);
+  SimulatedCatalog catalog;
+  fill_store(catalog, *file_system);
   mutate_tree(*file_system, "store", mutator);
-  GuardedStore reopened_store(location, {}, {.seed = 2}, /*node=*/1);
-  reopened_store.set_known_stores(store.get_announcement(), /*is_urgent=*/true, kStartTime);
-  return reopened_store.check_store() && file.deliver_file(reopened_store);
+  return rebuild_catalog(*file_system);
 }
 
 bool run_s3_script(MessageMutator& mutator) {
   static MockS3Server server;
   server.clear_bucket();
-  const auto store = require_value(open_s3_store(server.get_settings(), /*seed=*/1));
+  SimulatedCatalog catalog;
   std::mutex mutex;
   server.set_interceptor([&](MockS3Server::Request&, const auto& execute) {
     MockS3Server::Response response = execute();
@@ -188,7 +134,12 @@ bool run_s3_script(MessageMutator& mutator) {
     if (!response.body.empty()) mutator.mutate_text(response.body);
     return response;
   });
-  const bool is_complete = run_store_workload(*store, [] {});
+  const auto store = open_s3_store(catalog.connect(), server.get_settings(), /*seed=*/1);
+  const auto restart_catalog = [&] {
+    catalog.restart_server();
+    std::ignore = (*store)->get_guard().check_catalog();
+  };
+  const bool is_complete = store && run_store_workload(**store, restart_catalog);
   server.set_interceptor({});
   return is_complete;
 }
@@ -202,17 +153,9 @@ void add_store_targets(FuzzTargets& targets) {
       "ledger_record",
       {encode_ledger_record({file.key}), encode_ledger_record({file.key, file.release, "e1", "tenant/file/image.tif"})},
       run_ledger_record));
-  targets.push_back(make_text_target(
-      "store_record",
-      {encode_history_entry({.new_file_count = 1, .files = {{file.key.file}}}), encode_store_identity({})},
-      run_store_record));
   targets.push_back(make_text_target("names", {"tenant\nfile\npass/image.tif", "a..\nb..\nc../.../d"}, run_names));
   targets.push_back(make_script_target("store_directory", /*max_skip_count=*/31, run_directory_script));
-  targets.push_back(make_script_target("guarded_store", /*max_skip_count=*/31, run_guarded_script));
-  targets.push_back(
-      make_text_target("file_id_mark", {encode_mark({{{1, 2, 3}, 4}, {{5, 6, 7}, 8}})}, run_file_id_mark));
-  targets.push_back(make_text_target("segment_marker", {fmt::format("segment_1_{}_2_3", to_hex(file.release.sha256))},
-                                     run_segment_marker));
+  targets.push_back(make_script_target("store_recovery", /*max_skip_count=*/31, run_recovery_script));
   targets.push_back(make_text_target(
       "aws_credentials",
       {"[default]\nregion = a\n",
@@ -220,17 +163,8 @@ void add_store_targets(FuzzTargets& targets) {
        "<Response><AssumeRoleWithWebIdentityResult><Credentials><AccessKeyId>a</AccessKeyId>"
        "<SecretAccessKey>b</SecretAccessKey></Credentials></AssumeRoleWithWebIdentityResult></Response>"},
       run_aws_credentials));
-  targets.push_back(make_text_target(
-      "store_delivery_record",
-      {encode_release_log_entry(kStartTime, encode_ledger_record({file.key, file.release, "w1"})),
-       encode_copy_record({"a", "b", "c"}), fmt::format(R"({{"0/a":{:?}}})", encode_mark({{{1, 2, 3}, 4}}))},
-      run_delivery_record));
-  const StoreRecord packed_records[] = {{"log/tenant/first", "text\n"}, {"log/tenant/second", ""}};
-  targets.push_back(
-      make_text_target("record_pack", {require_value(encode_record_pack(packed_records))}, run_record_pack));
-  targets.push_back(make_text_target("batch_journal", {"tenant/file/w1\n"}, run_batch_journal));
   targets.push_back(make_text_target("s3_field", {encode_s3_checksum(file.release.sha256)}, run_s3_field));
-  targets.push_back(make_script_target("s3_replies", /*max_skip_count=*/31, run_s3_script));
+  targets.push_back(make_script_target("s3_replies", /*max_skip_count=*/15, run_s3_script));
 }
 
 }  // namespace crossflow

@@ -2,10 +2,10 @@
 #include "base/crypto/sha256.hpp"
 #include "base/wire/packet.hpp"
 #include "base/wire/protobuf_bytes.hpp"
-#include "ground/ledger/store_backends/open_store.hpp"
 #include "mesh/link/link_types.hpp"
 #include "tests/fuzz/targets/fuzz_host.hpp"
 #include "tests/fuzz/targets/fuzz_target.hpp"
+#include "tests/support/test_stores.hpp"
 #include "transfer/format/status_format.pb.h"
 #include "transfer/format/stream_envelope.hpp"
 #include "transfer/ground/receiver.hpp"
@@ -132,7 +132,8 @@ class FaultySource {
   std::shared_ptr<const StreamSealer> sealer_;
   TimePoint now_;
   FuzzHost host_{0, Role::Ground};
-  std::unique_ptr<DeliveryStore> store_ = require_value(open_directory_store(*host_.file_system, "store", {}));
+  SimulatedCatalog catalog_;
+  std::unique_ptr<DeliveryStore> store_ = open_test_store(catalog_, *host_.file_system);
   Receiver receiver_{{.symbol_format = kFormat, .max_assembly_bytes = 16 * kSymbolBytes},
                      *store_,
                      *host_.file_system,

@@ -3,13 +3,11 @@
 
 #include <future>
 
-#include "ground/catalog/catalog_store.hpp"
-#include "ground/ledger/store_backends/open_store.hpp"
-#include "testbed/simulated_disk/simulated_disk.hpp"
 #include "testbed/simulator/omitted_content.hpp"
 #include "tests/ground/store/minio_server.hpp"
 #include "tests/ground/store/mock_s3_server.hpp"
 #include "tests/support/postgres_server.hpp"
+#include "tests/support/test_stores.hpp"
 
 namespace crossflow {
 namespace {
@@ -30,8 +28,7 @@ class DeliveryStoreTest : public testing::TestWithParam<std::string> {
       s3_settings_->prefix = "site 1/deliveries/";
     }
     if (GetParam().starts_with("MockS3")) s3_settings_ = mock_.emplace().get_settings();
-    if (GetParam().ends_with("Sqlite")) catalog_ = directory_.get_path() + "/catalog.db";
-    if (GetParam().ends_with("Postgres")) catalog_ = postgres_.emplace().get_uri();
+    catalog_ = GetParam().ends_with("Postgres") ? postgres_.emplace().get_uri() : directory_.get_path() + "/catalog.db";
     store = require_value(open_store());
     other_store = require_value(open_store());
   }
@@ -41,23 +38,18 @@ class DeliveryStoreTest : public testing::TestWithParam<std::string> {
   /// Each call is another ground node.
   Result<std::unique_ptr<DeliveryStore>> open_store() {
     const DeliveryStoreSettings settings{.seed = ++node_count_};
-    const std::string& path = directory_.get_path();
-    if (!catalog_.empty()) {
-      CatalogSettings catalog{require_value(open_database(catalog_, DatabaseAccess::Create))};
-      for (const char* name : {"a", "b"}) {
-        std::optional<S3Settings> s3_settings = s3_settings_;
-        if (s3_settings) s3_settings->prefix += fmt::format("{}/", name);
-        catalog.locations.push_back({s3_settings ? open_s3_blob_store(*s3_settings, settings)
-                                                 : require_value(open_blob_store(path + "/" + name, settings))});
-      }
-      auto catalog_store = std::make_unique<CatalogStore>(catalog, settings, static_cast<NodeId>(node_count_));
-      RETURN_IF_ERROR(catalog_store->get_guard().check_catalog());
-      return catalog_store;
+    if (GetParam() == "SimulatedDisk") return open_test_store(simulated_catalog_, *simulated_file_system_, settings);
+    CatalogSettings catalog{require_value(open_database(catalog_, DatabaseAccess::Create))};
+    for (const char* name : {"a", "b"}) {
+      std::optional<S3Settings> s3_settings = s3_settings_;
+      if (s3_settings) s3_settings->prefix += fmt::format("{}/", name);
+      catalog.locations.push_back({s3_settings
+                                       ? open_s3_blob_store(*s3_settings, settings)
+                                       : require_value(open_blob_store(directory_.get_path() + "/" + name, settings))});
     }
-    if (s3_settings_) return open_s3_store(*s3_settings_, settings.seed);
-    if (GetParam() == "SimulatedDisk") return open_directory_store(*simulated_file_system_, "store", settings);
-    if (GetParam() == "Sharded") return open_delivery_store({path + "/a", path + "/b", path + "/c/"}, settings);
-    return open_delivery_store({path}, settings);
+    auto catalog_store = std::make_unique<CatalogStore>(catalog, settings, static_cast<NodeId>(node_count_));
+    RETURN_IF_ERROR(catalog_store->get_guard().check_catalog());
+    return catalog_store;
   }
 
   /// Returns a file of three segments.
@@ -66,11 +58,10 @@ class DeliveryStoreTest : public testing::TestWithParam<std::string> {
     return {key, seed, 2 * segment_bytes + 1, segment_bytes};
   }
 
-  /// Returns the stored segments after the write. With a catalog, its status omits them while the file is incomplete.
+  /// Returns the stored segments after the write. Its own status omits them while the file is incomplete.
   std::vector<std::uint32_t> write_segment(const SampleFile& file, DeliveryStore& writer, std::uint32_t index) {
-    const DeliveryStatus status = require_value(file.write_segment(writer, index));
-    return catalog_.empty() ? status.stored_segments
-                            : require_value(writer.get_status(file.key, kStartTime)).stored_segments;
+    require_value(file.write_segment(writer, index));
+    return require_value(writer.get_status(file.key, kStartTime)).stored_segments;
   }
 
   void expect_release(const Result<LedgerRecord>& record, const SampleFile& file) {
@@ -88,6 +79,7 @@ class DeliveryStoreTest : public testing::TestWithParam<std::string> {
  private:
   TemporaryDirectory directory_;
   std::unique_ptr<FileSystem> simulated_file_system_ = SimulatedDisk(1).mount_file_system();
+  SimulatedCatalog simulated_catalog_;
   std::optional<MinioServer> minio_;
   std::optional<MockS3Server> mock_;
   std::optional<S3Settings> s3_settings_;
@@ -101,11 +93,11 @@ class ThreadedDeliveryStoreTest : public DeliveryStoreTest {};
 std::string get_test_name(const testing::TestParamInfo<std::string>& parameter) { return parameter.param; }
 
 INSTANTIATE_TEST_SUITE_P(, DeliveryStoreTest,
-                         testing::Values("Directory", "SimulatedDisk", "Sharded", "MockS3", "Minio", "DirectorySqlite",
-                                         "DirectoryPostgres", "MockS3Sqlite", "MinioPostgres"),
+                         testing::Values("SimulatedDisk", "DirectorySqlite", "DirectoryPostgres", "MockS3Sqlite",
+                                         "MinioPostgres"),
                          get_test_name);
-INSTANTIATE_TEST_SUITE_P(, ThreadedDeliveryStoreTest,
-                         testing::Values("Directory", "Minio", "DirectorySqlite", "MinioPostgres"), get_test_name);
+INSTANTIATE_TEST_SUITE_P(, ThreadedDeliveryStoreTest, testing::Values("DirectorySqlite", "MinioPostgres"),
+                         get_test_name);
 
 TEST_P(DeliveryStoreTest, BatchReleasesEachFileIdOnceAndIsolatesFailures) {
   std::vector<SampleFile> files;
@@ -263,18 +255,18 @@ TEST_P(ThreadedDeliveryStoreTest, RacingNodesAgreeOnOneRelease) {
   }
 }
 
-TEST(StoreFormatTest, RefusesAnotherVersionOrderOrAMissingStore) {
-  const TemporaryDirectory directory;
-  const std::string first = directory.get_path() + "/first";
-  const std::string second = directory.get_path() + "/second";
-  EXPECT_THAT(describe_result(open_delivery_store({first}, {.is_read_only = true})), HasSubstr("not a delivery store"));
-  EXPECT_FALSE(std::filesystem::exists(first));
-  require_value(open_delivery_store({first, second}, {}));
-  EXPECT_THAT(describe_result(open_delivery_store({second, first}, {})),
-              HasSubstr("was created as store 2 of 2, but is listed as store 1 of 2"));
-  require_value(replace_file(get_posix_file_system(), first + "/.crossflow/format",
-                             as_byte_view("crossflow delivery store, format 3\n")));
-  EXPECT_THAT(describe_result(open_delivery_store({first, second}, {})), StartsWith("unsupported_format"));
+TEST(StoreFormatTest, RefusesAnotherVersionOrOrder) {
+  const auto file_system = SimulatedDisk(1).mount_file_system();
+  SimulatedCatalog catalog;
+  const auto check_stores = [&](const std::vector<std::string>& directories) {
+    const auto store = open_simulated_store(catalog.connect(), *file_system, directories);
+    return store->get_guard().check_catalog().and_then([&] { return store->get_guard().check_store(0); });
+  };
+  require_value(check_stores({"first", "second"}));
+  EXPECT_THAT(describe_result(check_stores({"second", "first"})), StartsWith("conflict"));
+  require_value(
+      replace_file(*file_system, "first/.crossflow/format", as_byte_view("crossflow delivery store, format 4\n")));
+  EXPECT_THAT(describe_result(check_stores({"first", "second"})), StartsWith("unsupported_format"));
 }
 
 TEST(StoreFormatTest, LedgerRecordIsDocumentedJson) {
@@ -299,21 +291,24 @@ TEST(StoreFormatTest, LedgerRecordIsDocumentedJson) {
 
 TEST(DirectoryStoreTest, WithholdsTheReceiptInsteadOfReplacingAForeignDirectory) {
   const auto file_system = SimulatedDisk(1).mount_file_system();
-  const auto store = require_value(open_directory_store(*file_system, "store", {}));
+  SimulatedCatalog catalog;
+  const auto store = open_test_store(catalog, *file_system);
   require_value(create_directories(*file_system, "store/acme/scene.1/foreign"));
   const SampleFile file(kKey, 1, 5);
-  EXPECT_THAT(describe_result(file.deliver_file(*store)), HasSubstr("store/acme/scene.1: Directory not empty"));
+  EXPECT_THAT(describe_result(file.deliver_file(*store)),
+              HasSubstr("store/acme/scene.1, because that path is occupied"));
   require_value(remove_tree(*file_system, "store/acme"));
-  const LedgerRecord record = require_value(store->get_status(file.key, kStartTime)).record.value();
+  const LedgerRecord record = require_value(file.deliver_file(*store));
   EXPECT_EQ(store->get_location(record), "store/acme/scene.1/pass 7/image.tif");
   EXPECT_EQ(require_value(read_release(*store, record)), file.content);
 }
 
 TEST(DirectoryStoreTest, StoresATerabyteWithoutPayload) {
   const auto file_system = SimulatedDisk(1).mount_file_system();
-  const auto store = require_value(open_directory_store(
-      *file_system, "store",
-      {.read_back_bytes_per_call = UINT64_MAX, .content_handler = &select_content_handler(/*has_payload=*/false)}));
+  SimulatedCatalog catalog;
+  const auto store = open_test_store(
+      catalog, *file_system,
+      {.read_back_bytes_per_call = UINT64_MAX, .content_handler = &select_content_handler(/*has_payload=*/false)});
   const StagedFile file{{kKey}, 1'000'000'000'000, 10'000'000'000};
   const std::vector<Digest> hashes(file.get_segment_count());
   for (std::uint32_t index = 0; index < hashes.size(); ++index) {

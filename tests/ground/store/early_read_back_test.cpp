@@ -5,8 +5,7 @@
 #include <sys/mman.h>
 #include <sys/wait.h>
 
-#include "ground/ledger/store_backends/open_store.hpp"
-#include "tests/support/storage_support.hpp"
+#include "tests/support/test_stores.hpp"
 
 namespace crossflow {
 namespace {
@@ -53,11 +52,11 @@ TEST_F(EarlyReadBackTest, TruncationByAnotherProcessVoidsIt) {
 }
 
 TEST_F(EarlyReadBackTest, CommitDetectsALaterWriteThroughAMapping) {
-  const auto store = require_value(open_directory_store(get_posix_file_system(), directory_.get_path(), {}));
+  const auto store = create_local_store(directory_.get_path());
   const SampleFile file(attempt_.file, 1, EarlyReadBack::kMinFileBytes, EarlyReadBack::kMinFileBytes / 2);
   for (const std::uint32_t index : {0, 1}) require_value(file.write_segment(*store, index));
   std::string path = directory_.get_path() + "/.crossflow/staging";
-  while (const auto names = get_posix_file_system().list_directory(path)) path += "/" + names->at(0);
+  while (const auto names = get_posix_file_system().list_directory(path)) path += "/" + names->back();
   run_in_other_process([&] {
     void* const mapping = ::mmap(nullptr, 1, PROT_READ | PROT_WRITE, MAP_SHARED, ::open(path.c_str(), O_RDWR), 0);
     if (mapping != MAP_FAILED) *static_cast<std::uint8_t*>(mapping) ^= 1;

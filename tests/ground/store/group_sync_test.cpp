@@ -1,9 +1,8 @@
 // Batches of small files that are large enough to share their syncs.
 #include <gtest/gtest.h>
 
-#include "ground/ledger/store_backends/open_store.hpp"
-#include "tests/ground/store/store_fixture.hpp"
-#include "tests/support/storage_support.hpp"
+#include "tests/ground/catalog/catalog_site.hpp"
+#include "tests/support/test_stores.hpp"
 
 namespace crossflow {
 namespace {
@@ -29,31 +28,31 @@ class SampleBatch {
 /// One batch on a store whose operation `fault_index` fails, followed by a power loss and a second node's retries.
 class BatchTrial {
  public:
-  BatchTrial(std::uint64_t fault_index, bool loses_power, const DiskFaults& faults = {})
-      : fixture_(make_directory_fixture(fault_index, faults)) {
-    const auto store = require_value(fixture_->open_store([this, fault_index, loses_power] {
+  BatchTrial(std::uint64_t fault_index, bool loses_power, const DiskFaults& faults = {}) : site_("d", fault_index) {
+    site_.disk.set_faults(faults);
+    const auto store = site_.start_process({[this, fault_index, loses_power] {
       if (!operation_count || (*operation_count)++ != fault_index) return true;
-      if (loses_power) fixture_->lose_power();
+      if (loses_power) site_.lose_power();
       return false;
-    }));
+    }});
     require_value(SampleBatch(0, 1).release_files(*store)[0]);  // Creates the tenant's directories.
     operation_count = 0;
     receipts_ = batch_.release_files(*store);
-    fixture_->lose_power();
+    site_.lose_power();
   }
 
   /// Returns "ok" or the first violation.
   std::string check_promises() {
     take_releases();
-    const auto store = fixture_->open_store([] { return true; });
-    if (!store) return describe_result(store);
+    const auto store = site_.start_process();
+    if (const Result<> result = store->get_guard().check_catalog(); !result) return describe_result(result);
     for (const Result<LedgerRecord>& receipt : receipts_) {
       if (!receipt) continue;
       if (!releases_.contains(receipt->key.file)) return "a receipt has no release";
-      if ((*store)->read_record(receipt->key.file).value_or(std::nullopt) != *receipt)
+      if (store->read_record(receipt->key.file).value_or(std::nullopt) != *receipt)
         return "a receipt contradicts the ledger";
     }
-    for (const Result<LedgerRecord>& record : batch_.release_files(**store)) {
+    for (const Result<LedgerRecord>& record : batch_.release_files(*store)) {
       if (!record) return describe_result(record);
     }
     take_releases();
@@ -69,13 +68,13 @@ class BatchTrial {
  private:
   void take_releases() {
     for (const SampleFile& file : batch_.files) {
-      if (auto content = fixture_->take_release(file.key.file, file.release.name))
-        releases_[file.key.file].push_back(std::move(*content));
+      for (Bytes& content : site_.take_releases(file.key.file, file.release.name))
+        releases_[file.key.file].push_back(std::move(content));
     }
   }
 
   const SampleBatch batch_{1, 10};
-  std::unique_ptr<StoreFixture> fixture_;
+  CatalogSite site_;
   std::vector<Result<LedgerRecord>> receipts_;
   std::map<FileKey, std::vector<Bytes>> releases_;
 };
@@ -96,7 +95,8 @@ TEST(GroupSyncTest, CheckDetectsADiskThatIgnoresSync) {
 
 TEST(GroupSyncTest, SyncCountIsIndependentOfTheBatchSize) {
   const auto process = SimulatedDisk(1).mount_file_system();
-  const auto store = require_value(open_directory_store(*process, "/store", {.seed = 1}));
+  SimulatedCatalog catalog;
+  const auto store = open_test_store(catalog, *process);
   int sync_count = 0;
   process->set_operation_hook([&](std::string_view operation, const std::string& /*path*/) {
     if (operation.starts_with("sync")) ++sync_count;

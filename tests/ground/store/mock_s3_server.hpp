@@ -2,8 +2,8 @@
 
 #include <functional>
 
-#include "ground/ledger/release_protocol/backend_store.hpp"
-#include "ground/ledger/store_backends/s3_backend.hpp"
+#include "ground/catalog/catalog_store.hpp"
+#include "ground/s3/s3_client.hpp"
 
 namespace crossflow {
 
@@ -49,9 +49,15 @@ class MockS3Server {
   std::unique_ptr<State> state_;
 };
 
-inline Result<std::unique_ptr<DeliveryStore>> open_s3_store(const S3Settings& s3_settings, std::uint64_t seed) {
-  ASSIGN_OR_RETURN(auto backend, open_s3_backend(s3_settings, {.seed = seed}));
-  return open_backend_store(std::move(backend), {.seed = seed});
+/// Each seed is another ground node.
+inline Result<std::unique_ptr<CatalogStore>> open_s3_store(std::shared_ptr<Database> database,
+                                                           const S3Settings& s3_settings, NodeId seed) {
+  const CatalogSettings settings{.database = std::move(database),
+                                 .locations = {{open_s3_blob_store(s3_settings, {.seed = seed})}},
+                                 .takeover_delay = {}};
+  auto store = std::make_unique<CatalogStore>(settings, DeliveryStoreSettings{.seed = seed}, seed);
+  RETURN_IF_ERROR(store->get_guard().check_catalog());
+  return store;
 }
 
 }  // namespace crossflow

@@ -7,7 +7,7 @@
 
 #include "ground/s3/s3_multipart.hpp"
 #include "tests/ground/store/mock_s3_server.hpp"
-#include "tests/support/storage_support.hpp"
+#include "tests/support/test_stores.hpp"
 
 namespace crossflow {
 namespace {
@@ -35,8 +35,7 @@ class S3StoreTest : public testing::Test {
     EXPECT_LE(remaining_failure_count, 0);
     require_value(store->collect_staging(kStartTime));
     EXPECT_EQ(server.get_upload_count(), 0U);
-    EXPECT_THAT(server.list_keys(),
-                testing::ElementsAre(".crossflow/format", ".crossflow/ledger/acme/scene.json", record.path));
+    EXPECT_THAT(list_content_keys(), testing::ElementsAre(record.path));
   }
 
   /// Returns the number of requests that `action` sends, or only of those of `operation`.
@@ -51,8 +50,32 @@ class S3StoreTest : public testing::Test {
     return request_count;
   }
 
+  /// Each call is another ground node.
+  std::unique_ptr<CatalogStore> open_store() {
+    return require_value(open_s3_store(catalog.connect(), server.get_settings(), ++node_count));
+  }
+
+  Result<> create_other_store() {
+    S3Settings settings = server.get_settings();
+    settings.prefix = "other/";
+    return open_s3_blob_store(settings, {.seed = ++node_count})->create_store();
+  }
+
+  /// Omits the records that describe the store, and its journal.
+  std::vector<std::string> list_content_keys() const {
+    std::vector<std::string> keys = server.list_keys();
+    std::erase_if(keys, [](const std::string& key) {
+      return key == ".crossflow/format" || key == ".crossflow/catalog" || key.starts_with(".crossflow/epochs/") ||
+             key.starts_with(".crossflow/journal/");
+    });
+    return keys;
+  }
+
   MockS3Server server;
-  std::unique_ptr<DeliveryStore> store = require_value(open_s3_store(server.get_settings(), 1));
+  SimulatedCatalog catalog;
+  NodeId node_count = 0;
+  const std::unique_ptr<BlobStore> bucket = open_s3_blob_store(server.get_settings(), {});
+  std::unique_ptr<CatalogStore> store = open_store();
   SampleFile file{{"acme", "scene"}, 1, /*size=*/1000, /*segment_bytes=*/100};
   std::atomic<int> remaining_failure_count = 0;
 };
@@ -62,14 +85,14 @@ TEST_F(S3StoreTest, RefusesAStoreThatIgnoresConditionalCreate) {
     request.is_conditional = false;
     return execute();
   });
-  EXPECT_THAT(describe_result(open_s3_store(server.get_settings(), 2)), HasSubstr("ignores conditional create"));
+  EXPECT_THAT(describe_result(create_other_store()), HasSubstr("ignores conditional create"));
 }
 
 TEST_F(S3StoreTest, RefusesAStoreThatCannotList) {
   fail_requests("ListObjects", 1, {200, "<Result><IsTruncated>false</IsTruncated></Result>"});
-  EXPECT_THAT(describe_result(open_s3_store(server.get_settings(), 2)), HasSubstr("its list omits"));
+  EXPECT_THAT(describe_result(create_other_store()), HasSubstr("its list omits"));
   fail_requests("ListMultipartUploads", 1, MockS3Server::make_failure(403, "AccessDenied"));
-  EXPECT_THAT(describe_result(open_s3_store(server.get_settings(), 3)), StartsWith("invalid_argument"));
+  EXPECT_THAT(describe_result(create_other_store()), StartsWith("invalid_argument"));
 }
 
 // Expected to fail: no S3 request forces a sync, or shows that the server has replied before one.
@@ -83,6 +106,7 @@ TEST_F(S3StoreTest, ReleaseSurvivesThePowerLossOfAServerThatRepliesBeforeItsSync
 }
 
 TEST_F(S3StoreTest, SmallFileTakesThreeRequests) {
+  require_value(store->cancel_file({{"acme", "other"}}));  // Starts the session.
   file = SampleFile(file.key.file, 1, 10);
   EXPECT_EQ(count_requests([&] { require_value(file.deliver_file(*store)); }), 3);
   expect_delivery();
@@ -98,19 +122,21 @@ TEST_F(S3StoreTest, SegmentTakesLittleMoreThanOneRequest) {
   EXPECT_EQ(require_value(file.write_segment(*store, 101)).stored_segments.size(), 102U);
 }
 
-TEST_F(S3StoreTest, UploadOfOneNodeTakesTenRequestsBesidesItsParts) {
-  file = SampleFile(file.key.file, 1, 1280, 128);  // Only whole blocks of SHA-256 have hash steps.
+TEST_F(S3StoreTest, UploadTakesSixRequestsBesidesItsParts) {
+  require_value(store->cancel_file({{"acme", "other"}}));  // Starts the session.
+  file = SampleFile(file.key.file, 1, 1280, 128);          // Only whole blocks of SHA-256 have hash steps.
   const int request_count = count_requests([&] {
     require_value(store->write_manifest(file.layout, file.key.manifest_hash, kStartTime));
     for (std::uint32_t index = 0; index < 10; ++index) require_value(file.write_segment(*store, index));
     require_value(store->read_manifest(file.key));
     EXPECT_TRUE(require_value(file.commit_file(*store)).record);
   });
-  EXPECT_EQ(request_count, 20);
-  EXPECT_EQ(server.list_keys().size(), 3U);
+  EXPECT_EQ(request_count, 16);
+  EXPECT_EQ(list_content_keys().size(), 1U);
 }
 
 TEST_F(S3StoreTest, FilesWithEqualSegmentsAreNotReadBack) {
+  require_value(store->cancel_file({{"acme", "first"}}));  // Starts the session.
   file = SampleFile(file.key.file, 1, 1280, 128);
   SampleFile other({file.key.file.tenant, "other"}, 1, 1280, 128);
   other.content[0] ^= 1;
@@ -123,28 +149,19 @@ TEST_F(S3StoreTest, FilesWithEqualSegmentsAreNotReadBack) {
   EXPECT_EQ(first_count, count_requests([&] { EXPECT_TRUE(require_value(other.commit_file(*store)).record); }));
 }
 
-TEST_F(S3StoreTest, OnlyWriterOfAFileRecordsItsHashStepsInGroups) {
+TEST_F(S3StoreTest, AnotherNodeCommitsWithoutReadingTheObject) {
   file = SampleFile(file.key.file, 1, std::uint64_t{200} * 64, 64);
-  const auto write_segments = [&] {
-    for (std::uint32_t index = 0; index < 200; ++index) require_value(file.write_segment(*store, index));
-  };
-  EXPECT_THAT(count_requests(write_segments, "PutObject"), testing::AllOf(testing::Ge(200 / 16), testing::Le(30)));
-  const auto restarted = require_value(open_s3_store(server.get_settings(), 2));
+  for (std::uint32_t index = 0; index < 200; ++index) require_value(file.write_segment(*store, index));
+  const auto restarted = open_store();
   const auto commit_file = [&] { EXPECT_TRUE(require_value(file.commit_file(*restarted)).record); };
-  EXPECT_THAT(count_requests(commit_file, "GetObject"), testing::AllOf(testing::Ge(200 / 16), testing::Le(40)));
+  EXPECT_LE(count_requests(commit_file, "GetObject"), 10);
 }
 
 TEST_F(S3StoreTest, CommitsAfterAnotherNodeHasRepeatedAPart) {
   for (std::uint32_t index = 0; index < 10; ++index) require_value(file.write_segment(*store, index));
-  require_value(file.write_segment(*require_value(open_s3_store(server.get_settings(), 2)), 3));
+  require_value(file.write_segment(*open_store(), 3));
   EXPECT_TRUE(require_value(file.commit_file(*store)).record);
   expect_delivery();
-}
-
-TEST_F(S3StoreTest, RemovesRecordsSinglyFromAStoreWithoutDeleteObjects) {
-  fail_requests("DeleteObjects", 100, MockS3Server::make_failure(501, "NotImplemented"));
-  require_value(file.deliver_file(*store));
-  EXPECT_EQ(server.list_keys().size(), 3U);
 }
 
 TEST_F(S3StoreTest, RequestsOfABatchOverlap) {
@@ -244,52 +261,40 @@ TEST_F(S3StoreTest, StartsAgainIfALifecycleRuleAbortsTheUpload) {
   expect_delivery();
 }
 
-TEST_F(S3StoreTest, KeepsTheObjectOfALedgerWriteThatTakesEffectLate) {
-  file = SampleFile(file.key.file, 1, 10);
-  Request delayed_request;
-  server.set_interceptor([&](Request& request, const auto& execute) {
-    if (!request.is_conditional) return execute();
-    const bool is_first_try = std::exchange(delayed_request, request).key.empty();
-    return MockS3Server::make_failure(is_first_try ? 504 : 403, "Injected");
-  });
-  EXPECT_THAT(describe_result(file.deliver_file(*store)), StartsWith("unavailable"));
-  server.set_interceptor({});
-  EXPECT_EQ(require_value(store->collect_staging(kTimeAfterLease)), 0U);
-  const ByteView body[] = {as_byte_view(delayed_request.body)};
-  require_value(
-      S3Client(server.get_settings()).send_request({.method = "PUT", .key = delayed_request.key, .body = body}));
-  expect_delivery();
-}
-
-TEST_F(S3StoreTest, KeepsTheObjectOfALedgerWriteThatTakesEffectAfterItsRefusal) {
-  for (const bool is_resent : {true, false}) {
-    file = SampleFile({"acme", is_resent ? "resent" : "refused"}, 1, 10);
+TEST_F(S3StoreTest, JournalEntryThatTakesEffectAfterItsRefusalLosesNoObject) {
+  for (const Response& reply : {MockS3Server::make_failure(504, "Injected"), Response{0}, Response{404, "no route"}}) {
+    require_value(store->cancel_file({{"acme", fmt::format("first-{}", reply.status)}}));  // Starts a session.
+    file = SampleFile({"acme", std::to_string(reply.status)}, 1, 10);
     Request delayed_request;
     server.set_interceptor([&](Request& request, const auto& execute) {
       if (!request.is_conditional) return execute();
-      const bool is_first_try = std::exchange(delayed_request, request).key.empty();
-      return is_first_try && is_resent ? Response{.status = 0} : Response{404, "no route"};
+      if (!delayed_request.key.empty()) return MockS3Server::make_failure(403, "Injected");
+      delayed_request = request;
+      return reply;
     });
-    EXPECT_THAT(describe_result(file.deliver_file(*store)), StartsWith(is_resent ? "unavailable" : "io"));
+    EXPECT_FALSE(file.deliver_file(*store));
+    std::ignore = store->collect_staging(kTimeAfterLease);
     server.set_interceptor({});
-    const ByteView body[] = {as_byte_view(delayed_request.body)};
     require_value(
-        S3Client(server.get_settings()).send_request({.method = "PUT", .key = delayed_request.key, .body = body}));
+        bucket->create_record(delayed_request.key.substr(kStoreStateDirectory.size() + 1), delayed_request.body));
+    catalog.restart_server();
+    store = open_store();
     EXPECT_TRUE(read_release(*store, require_value(file.deliver_file(*store))) == file.content);
   }
 }
 
-TEST_F(S3StoreTest, KeepsTheObjectOfACommitWhoseAttemptRecordsAreDeleted) {
-  const auto other_store = require_value(open_s3_store(server.get_settings(), 2));
+TEST_F(S3StoreTest, CollectionDuringACommitKeepsItsObject) {
+  require_value(store->cancel_file({{"acme", "other"}}));  // Starts the session.
+  const auto other_store = open_store();
+  std::atomic<bool> has_collected = false;
   server.set_interceptor([&](Request& request, const auto& execute) {
-    if (!request.is_conditional || !request.key.ends_with("scene.json")) return execute();
-    for (const std::string& key : server.list_keys()) {
-      if (key.starts_with(".crossflow/staging/") || key.starts_with(".crossflow/progress/")) server.remove_object(key);
-    }
+    if (!request.is_conditional || has_collected.exchange(true)) return execute();
     EXPECT_TRUE(other_store->get_status(file.key, kStartTime));
     for (const WallTime now : {kStartTime, kTimeAfterLease}) EXPECT_TRUE(other_store->collect_staging(now));
     return execute();
   });
+  std::ignore = file.deliver_file(*store);
+  EXPECT_TRUE(has_collected);
   expect_delivery();
 }
 
@@ -323,14 +328,14 @@ TEST_F(S3StoreTest, StaticPageOfAGatewayIsNoRecord) {
           });
         };
         intercept_requests({});
-        store = require_value(open_s3_store(server.get_settings(), 2));
+        store = open_store();
         const LedgerRecord record = require_value(file.deliver_file(*store));
         intercept_requests({"PutObject"});
         EXPECT_THAT(describe_result(store->cancel_file({{"acme", "other"}})), StartsWith("unavailable"));
         for (const char* operation : {"GetObject", "ListObjects"}) {
           intercept_requests({"GetObject", operation});
-          EXPECT_THAT(describe_result(store->read_record(file.key.file)), StartsWith("unavailable"));
-          EXPECT_THAT(describe_result(store->read_record({"acme", "other"})), StartsWith("unavailable"));
+          EXPECT_THAT(describe_result(bucket->read_record(kFormatKey)), StartsWith("unavailable"));
+          EXPECT_THAT(describe_result(bucket->read_record("other")), StartsWith("unavailable"));
           EXPECT_THAT(describe_result(store->open_release(record)), StartsWith("unavailable"));
           // A new client does not know whether the server sends request IDs.
           EXPECT_THAT(describe_result(S3Client(server.get_settings()).send_request({"GET", record.path})),
@@ -348,7 +353,7 @@ TEST_F(S3StoreTest, ServerWithoutRequestIdsIsUsableWithAnyContentType) {
     response.has_request_id = false;
     return response;
   });
-  store = require_value(open_s3_store(server.get_settings(), 2));
+  store = open_store();
   expect_delivery();
 }
 
@@ -358,7 +363,7 @@ TEST_F(S3StoreTest, ServerWithRequestIdsOnOnlySomeRepliesIsUsable) {
     response.has_request_id = request.operation == "PutObject" || request.operation == "ListObjects";
     return response;
   });
-  store = require_value(open_s3_store(server.get_settings(), 2));
+  store = open_store();
   expect_delivery();
 }
 
@@ -395,9 +400,9 @@ TEST_F(S3StoreTest, ReplyOfAGatewayIsNeitherAnAbsenceNorASuccess) {
   EXPECT_THAT(describe_result(store->open_release(record)), StartsWith("io"));
   const Response page{200, "<html><body>maintenance</body></html>"};
   fail_requests("ListObjects", 100, page);
-  EXPECT_THAT(describe_result(store->list_tenants()), StartsWith("unavailable"));
+  EXPECT_THAT(describe_result(bucket->list_entries("journal")), StartsWith("unavailable"));
   fail_requests("GetObject", 100, page);
-  EXPECT_THAT(describe_result(store->read_record(file.key.file)), StartsWith("unavailable"));
+  EXPECT_THAT(describe_result(bucket->read_record(kFormatKey)), StartsWith("unavailable"));
   fail_requests("PutObject", 100, page);
   EXPECT_THAT(describe_result(store->cancel_file({{"acme", "other"}})), StartsWith("unavailable"));
   server.remove_object(record.path);
@@ -406,14 +411,14 @@ TEST_F(S3StoreTest, ReplyOfAGatewayIsNeitherAnAbsenceNorASuccess) {
 
 TEST_F(S3StoreTest, MissingBucketOrPermissionIsNotAMissingRecord) {
   fail_requests("GetObject", 1, MockS3Server::make_failure(404, "NoSuchBucket"));
-  EXPECT_THAT(describe_result(store->read_record(file.key.file)), HasSubstr("HTTP 404 NoSuchBucket"));
+  EXPECT_THAT(describe_result(bucket->read_record(kFormatKey)), HasSubstr("HTTP 404 NoSuchBucket"));
   fail_requests("GetObject", 1, MockS3Server::make_failure(403, "AccessDenied"));
-  EXPECT_THAT(describe_result(store->read_record(file.key.file)), StartsWith("unauthenticated"));
+  EXPECT_THAT(describe_result(bucket->read_record(kFormatKey)), StartsWith("unauthenticated"));
 }
 
 TEST_F(S3StoreTest, RefusesAListThatNeverEnds) {
   fail_requests("ListObjects", 100, {200, "<Result><IsTruncated>true</IsTruncated></Result>"});
-  EXPECT_THAT(describe_result(store->list_tenants()), HasSubstr("without a new marker"));
+  EXPECT_THAT(describe_result(bucket->list_entries("journal")), HasSubstr("without a new marker"));
 }
 
 TEST(S3SettingsTest, ReadsTheUrlAndTheEnvironment) {

@@ -5,8 +5,7 @@
 #include <cstdlib>
 #include <thread>
 
-#include "ground/ledger/store_backends/open_store.hpp"
-#include "tests/support/storage_support.hpp"
+#include "tests/support/test_stores.hpp"
 
 namespace crossflow {
 namespace {
@@ -25,7 +24,7 @@ TEST(TimestampResolutionTest, ReleasesSeveralFilesWithinOneTimestamp) {
   std::thread([&] {
     is_mounted = ::unshare(CLONE_NEWNS) == 0 && std::system(command.c_str()) == 0;
     if (!is_mounted) return;
-    const auto store = require_value(open_directory_store(get_posix_file_system(), volume, {.seed = 1}));
+    const auto store = create_local_store(volume);
     struct stat status{};
     for (int index = 0; index < kMaxFileCount && !has_equal_times; ++index) {
       const LedgerRecord record =

@@ -4,7 +4,8 @@
 
 #include <utility>
 
-#include "testbed/simulated_disk/simulated_disk.hpp"
+#include "testbed/simulated_catalog/simulated_catalog.hpp"
+#include "tests/support/disconnected_transport.hpp"
 
 namespace crossflow {
 namespace {
@@ -13,12 +14,6 @@ struct QueueExecutor final : Executor {
   void submit_job(std::unique_ptr<Job> job) override { jobs.push_back(std::move(job)); }
 
   std::vector<std::unique_ptr<Job>> jobs;
-};
-
-struct DisconnectedTransport final : FleetTransport {
-  bool send_fleet_message(PortIndex /*port*/, Bytes /*message*/, TimePoint /*now*/) override { return false; }
-  [[nodiscard]] std::size_t get_queued_fleet_bytes(PortIndex /*port*/) const override { return 0; }
-  [[nodiscard]] std::optional<OperationsLink> get_operations_link(PortIndex /*port*/) const override { return {}; }
 };
 
 struct StoreSupervisorTest : testing::Test {
@@ -40,14 +35,19 @@ struct StoreSupervisorTest : testing::Test {
   ReceiverCounters counters;
   TimePoint now;
   StoreCheckpointReplica checkpoints{Role::Ground, "/state", *file_system, executor, transport, errors};
+  SimulatedCatalog catalog;
   StoreSupervisor supervisor{
-      {{make_directory_location(*file_system, "/store")}}, /*node=*/1, checkpoints, now, WallTime(5s)};
+      {make_simulated_settings(catalog.connect(), *file_system, {"/store"}, {}, [this] { return now; })},
+      /*node=*/1,
+      checkpoints,
+      now,
+      WallTime(5s)};
   StoreMonitor monitor{supervisor.get_store(), executor, counters, [](std::size_t, TimePoint) {}};
 };
 
 TEST_F(StoreSupervisorTest, StoreThatOpensBeforeTheFirstPollHasItsCreationTime) {
-  ASSERT_TRUE(supervisor.get_store().list_tenants());
-  EXPECT_EQ(supervisor.get_reports()[0].condition.identity.value().creation_time_ms, 5000U);
+  ASSERT_TRUE(supervisor.get_store().get_status({{"acme", "scene"}}, {}));
+  EXPECT_EQ(supervisor.get_reports()[0].identity.value().creation_time_ms, 5000U);
 }
 
 TEST_F(StoreSupervisorTest, CheckThatHangsIsRepeated) {

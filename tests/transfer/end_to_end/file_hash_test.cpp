@@ -38,7 +38,7 @@ TEST_P(FileHashTest, OnlySegmentsWithoutAChainingValueAreReadForTheHash) {
   std::size_t read_count = 0;
   for (const TransferNetwork::Ground& ground : network_.grounds) {
     ground.store_file_system->set_operation_hook([&](std::string_view operation, const std::string& path) {
-      read_count += operation == "read" && path.find("/staging/") != std::string::npos;
+      read_count += operation == "read" && is_staged_path(path);
       return Result<>();
     });
   }

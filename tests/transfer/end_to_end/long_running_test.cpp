@@ -13,7 +13,7 @@ std::vector<TestFile> submit_files(TransferNetwork& network, std::uint64_t count
   return files;
 }
 
-/// A regular file has the path of the tenant's directory, so every publication fails after its commit.
+/// A regular file has the path of the tenant's directory, so every publication fails.
 void block_tenant_directory(TransferNetwork& network) {
   ASSERT_TRUE(network.store_disk.mount_observer()->open_file("store/alpha", OpenMode::Create));
 }
@@ -34,13 +34,12 @@ TEST(SlowStoreTest, RestartedSourcesResumeAlthoughTheyAskFasterThanStoreAnswers)
   for (const TestFile& file : files) ASSERT_TRUE(network.deliver_file(file, 5min));
 }
 
-TEST(BlockedTenantTest, DoesNotCauseBackpressureOrRetransmission) {
+TEST(BlockedTenantTest, CausesNoBackpressureAndRepeatsOnlySmallFilesAtGrowingIntervals) {
   TransferNetwork network({.ground_count = 1, .receiver = {.max_store_backlog_bytes = 500'000}});
   block_tenant_directory(network);
   std::vector<TestFile> files = submit_files(network, 10, 100'000);
   files.push_back(network.submit_file());
   network.run_for(10s);
-  const std::uint64_t sent_symbols = network.sent_symbols;
   const ReceiverCounters& counters = network.grounds[0].receiver->get_counters();
   const std::uint64_t error_count = counters.store_errors;
   network.run_for(60s);
@@ -52,7 +51,8 @@ TEST(BlockedTenantTest, DoesNotCauseBackpressureOrRetransmission) {
 
   ASSERT_TRUE(network.store_disk.mount_observer()->remove_path("store/alpha"));
   for (const TestFile& file : files) EXPECT_TRUE(network.deliver_file(file, 10s));
-  EXPECT_EQ(network.sent_symbols, sent_symbols);
+  EXPECT_EQ(network.decoded_bytes[files.back().file_id], files.back().size);
+  EXPECT_LE(network.decoded_bytes[files.front().file_id], 5 * files.front().size);
 }
 
 TEST(BlockedTenantTest, DoesNotBlockResumptionOfOtherTenant) {
@@ -71,12 +71,12 @@ TEST_P(PermanentStoreErrorTest, DoesNotCauseBackpressureAndLosesNothing) {
   TransferNetwork network({.ground_count = 1, .receiver = {.max_store_backlog_bytes = 1'000'000}});
   TransferNetwork::Ground& ground = network.grounds[0];
   ground.store_file_system->set_operation_hook([](std::string_view operation, const std::string& path) -> Result<> {
-    if (operation != "write" || path.find("/alpha/unwritable") == std::string::npos) return {};
+    if (operation != "write" || path.find("unwritable") == std::string::npos) return {};
     return make_error(GetParam(), "cannot write {}", path);
   });
   std::vector files{network.submit_file({"unwritable", 3'000'000})};
   for (int index = 0; index < 20; ++index)
-    files.push_back(network.submit_file({fmt::format("unwritable-{}", index), 100'000}));
+    files.push_back(network.submit_file({.file_id = std::to_string(index), .size = 100'000, .name = "unwritable"}));
   constexpr std::uint64_t kTotalBytes = 5'000'000;
 
   EXPECT_FALSE(network.run_until([&] { return ground.receiver->is_backlogged(); }, 10min));

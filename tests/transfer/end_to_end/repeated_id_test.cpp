@@ -38,9 +38,11 @@ TEST(RepeatedIdTest, FileThatARestoredStoreLacksIsReleasedAgain) {
   for (const std::uint64_t size : {1000, 1'000'000}) {
     TransferNetwork network;
     const SimulatedDisk backup = network.store_disk.take_snapshot();
+    SimulatedDisk catalog_backup = network.catalog.take_snapshot();
     const TestFile file = network.submit_file({.size = size});
     ASSERT_TRUE(network.deliver_file(file));
     network.store_disk = backup;
+    network.catalog.restore_snapshot(std::move(catalog_backup));
     network.restart_all_grounds();
     EXPECT_TRUE(network.deliver_file(network.submit_file(file)));
   }
@@ -54,7 +56,7 @@ TEST(RepeatedIdTest, RepeatedReceiptConcernsNoFileThatARestoreHasRemoved) {
   network.run_for(1s);
   ASSERT_TRUE(network.is_visible(file));
   network.remove_release(file);
-  ASSERT_TRUE(remove_tree(*network.store_disk.mount_observer(), "store/.crossflow/ledger/alpha/file.json"));
+  ASSERT_TRUE(remove_tree(*network.store_disk.mount_observer(), "store/.crossflow/journal"));
   network.reply_filter = nullptr;
   const bool is_acknowledged = network.run_until_final(file) == TransferState::Acknowledged;
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(!is_acknowledged || network.is_visible(file)), "is_acknowledged");
@@ -132,21 +134,21 @@ TEST(RepeatedIdTest, OtherSegmentSizeIsNoConflictWithoutARecord) {
   }
 }
 
-TEST(RepeatedIdTest, OtherSegmentSizeGetsNoReceiptForAFileThatWasNeverPublished) {
+TEST(RepeatedIdTest, OtherSegmentSizeReleasesAFileThatWasNeverPublished) {
   TransferNetwork network({.source_count = 2});
   const std::unique_ptr<FileSystem> file_system = network.store_disk.mount_observer();
   network.run_for(1s);
   ASSERT_TRUE(file_system->open_file("store/alpha", OpenMode::CreateExclusive));  // Makes the publication fail.
   network.submit_file({.source_index = 1});
-  ASSERT_TRUE(network.run_until([&] { return *file_system->has_path("store/.crossflow/ledger/alpha/file.json"); }));
+  ASSERT_TRUE(network.run_until([&] { return network.sum_counter(&ReceiverCounters::store_errors) > 0; }));
   network.sources[1].sender->pause_transfer(TestFile{}.get_key(), [](const auto&) {}, network.now);
   network.run_for(20s);
   ASSERT_TRUE(remove_tree(*file_system, "store/.crossflow/staging"));
   ASSERT_TRUE(file_system->remove_path("store/alpha"));
   network.settings.intake.min_segment_bytes *= 2;
   network.restart_source();
-  EXPECT_EQ(network.run_until_final(network.submit_file()), TransferState::Conflict);
-  EXPECT_EQ(network.release_counts["file"], 0);
+  EXPECT_TRUE(network.deliver_file(network.submit_file()));
+  EXPECT_EQ(network.release_counts["file"], 1);
 }
 
 TEST(RepeatedIdTest, OtherSegmentSizeHidesNoOtherDifference) {

@@ -130,11 +130,8 @@ TEST_F(StreamingIntakeTest, AbortOutlastsAStoreOutageAtALateContact) {
 }
 
 TEST_F(StreamingIntakeTest, AbortFreesAStoreThatRefusesWrites) {
-  network_.settings.store_directories = {"first", "second"};
-  network_.restart_all_grounds();
   stage_segments(4);
-  const std::string full_store =
-      network_.settings.store_directories[network_.grounds[0].store->get_store_index({file_.tenant, file_.file_id})];
+  const std::string full_store = "store";
   const std::string staging_path = full_store + "/.crossflow/staging";
   ASSERT_GE(measure_tree_bytes(network_.store_disk, staging_path), kSegmentBytes);
   for (TransferNetwork::Ground& ground : network_.grounds) {
@@ -143,7 +140,7 @@ TEST_F(StreamingIntakeTest, AbortFreesAStoreThatRefusesWrites) {
                                                                   : Result<>();
     });
   }
-  // Their writes make each ground node classify the store as failed.
+  // Their writes make each ground node classify the store as down.
   for (int index = 0; index < 20; ++index) network_.submit_file({.file_id = std::to_string(index), .size = 1000});
   network_.run_for(2min);
   end_upload();

@@ -23,13 +23,20 @@ class SlowStoreTest : public testing::Test {
                                .max_small_file_bytes = 200'000,
                                .store_names = {"store-a", "store-b", "store-c"}}}) {
     set_write_duration("store-b", 700ms);
+    // The files stay in the slow store, as they do once they have used up their moves.
+    EXPECT_TRUE(network_.catalog.get_database().run_schema_script(
+        "CREATE TRIGGER refuse_reports BEFORE INSERT ON stalled_stores BEGIN SELECT RAISE(ABORT, 'refused'); END"));
   }
 
   /// The store writes one segment of a large file at a time. Small files and probes stay fast.
   void set_write_duration(const std::string& store, Duration duration) {
     ground_.store_file_system->set_operation_hook([=, this](std::string_view operation, const std::string& path) {
-      if (operation == "write" && path.starts_with(store) && path.find("/large-") != std::string::npos &&
-          path.find("/staging/") != std::string::npos) {
+      // Only the store that a large file's ID names has space for it.
+      const std::size_t offset = path.find("/large-");
+      if (offset == std::string::npos) return Result<>();
+      if (operation == "resize" && !path.starts_with(network_.settings.store_directories.at(path[offset + 7] - '0')))
+        return Result<>(make_error(ErrorCode::NoSpace, "cannot allocate {}", path));
+      if (operation == "write" && path.starts_with(store)) {
         store_idle_time_ = std::max(store_idle_time_, network_.now) + duration;
         ground_.blocking_executor->block_running_job(store_idle_time_ - network_.now);
       }
@@ -38,10 +45,9 @@ class SlowStoreTest : public testing::Test {
   }
 
   TestFile submit_file(std::size_t store_index, std::uint64_t size) {
-    while (true) {
-      const TestFile file{fmt::format("{}-{}", size > 200'000 ? "large" : "small", ++file_count_), size, file_count_};
-      if (ground_.store->get_store_index(file.get_key()) == store_index) return network_.submit_file(file);
-    }
+    ++file_count_;
+    const std::string prefix = size > 200'000 ? fmt::format("large-{}", store_index) : "small";
+    return network_.submit_file({fmt::format("{}-{}", prefix, file_count_), size, file_count_});
   }
 
   [[nodiscard]] const ReceiverCounters& get_counters() const { return ground_.receiver->get_counters(); }
@@ -85,7 +91,7 @@ TEST_F(SlowStoreTest, SegmentsWaitOnDiskAndDelayNoOtherFile) {
   run_without_backpressure(25s);
   EXPECT_EQ(network_.decoded_bytes[file.file_id], file.size);
   EXPECT_GT(measure_tree_bytes(ground_.scratch_disk, "scratch"), 5 * kMemoryBytes);
-  EXPECT_TRUE(network_.deliver_file(submit_file(kSlowStore, 100'000), 1s));
+  EXPECT_TRUE(network_.deliver_file(submit_file(0, 100'000), 1s));
   EXPECT_TRUE(network_.deliver_file(submit_file(0, 1'000'000), 2s));
   expect_single_transmission(file);
 }
@@ -156,21 +162,20 @@ TEST_F(SlowStoreTest, UrgentFileOvertakesTheQueue) {
   submit_file(kSlowStore, 15'000'000);
   network_.run_for(14s);
   ASSERT_GT(get_counters().store_backlog_bytes, 10'000'000);
-  TestFile urgent{"large-urgent", 300'000, /*seed=*/1, Priority::Urgent};
-  while (ground_.store->get_store_index(urgent.get_key()) != kSlowStore) urgent.file_id += "x";
+  const TestFile urgent{"large-1-urgent", 300'000, /*seed=*/1, Priority::Urgent};
   EXPECT_TRUE(network_.deliver_file(network_.submit_file(urgent), 9s));
   EXPECT_GT(get_counters().store_backlog_bytes, 5'000'000);
 }
 
-TEST_F(SlowStoreTest, QueuedSegmentsOutlastAnOutageOfTheirStore) {
+TEST_F(SlowStoreTest, QueuedSegmentsMoveToAnotherStoreDuringAnOutage) {
   const TestFile file = submit_file(kSlowStore, 25'000'000);
   network_.run_for(15s);
   ground_.store_file_system->set_operation_hook([](std::string_view, const std::string& path) {
     return path.starts_with("store-b") ? make_error(ErrorCode::Unavailable, "cannot reach {}", path) : Result<>();
   });
   run_without_backpressure(1min);
-  EXPECT_EQ(get_counters().failed_stores, 1);
-  expect_single_transmission(file);
+  EXPECT_TRUE(network_.deliver_file(file, 0s));
+  EXPECT_LT(network_.decoded_bytes[file.file_id], 1.3 * file.size);
 }
 
 TEST_F(SlowStoreTest, FullScratchDiskHoldsTheFileInsteadOfTheCredit) {
@@ -193,7 +198,7 @@ TEST_F(FullStoreQueueTest, HoldsOnlyTheLargeFilesOfThatStore) {
   EXPECT_LE(run_without_backpressure(20s), kQueueBytes);
   EXPECT_LT(network_.decoded_bytes[file.file_id], 15'000'000);
   const TestFile next_file = submit_file(kSlowStore, 30'000'000);
-  EXPECT_TRUE(network_.deliver_file(submit_file(kSlowStore, 100'000), 1s));
+  EXPECT_TRUE(network_.deliver_file(submit_file(0, 100'000), 1s));
   EXPECT_TRUE(network_.deliver_file(submit_file(0, 1'000'000), 3s));
   EXPECT_LE(run_without_backpressure(20s), kQueueBytes);
   EXPECT_EQ(get_counters().deferred_segments, 0);

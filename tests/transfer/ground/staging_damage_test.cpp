@@ -1,11 +1,11 @@
-// Damage to segments between their completion marker and the file's commit.
+// Damage to segments between their write and the file's commit.
 #include "tests/transfer/transfer_network.hpp"
 
 namespace crossflow {
 namespace {
 
 bool is_staged_read(std::string_view operation, const std::string& path) {
-  return operation == "read" && path.find("/staging/") != std::string::npos;
+  return operation == "read" && is_staged_path(path);
 }
 
 class StagingDamageTest : public testing::Test {
@@ -14,7 +14,7 @@ class StagingDamageTest : public testing::Test {
 
   std::unique_ptr<File> open_staged_file() {
     std::string path = "store/.crossflow/staging/alpha";
-    for (int depth = 0; depth < 2; ++depth) path += "/" + file_system_->list_directory(path).value().at(0);
+    path += "/" + file_system_->list_directory(path).value().at(0) + "/content";
     return file_system_->open_file(path, OpenMode::Write).value();
   }
 
@@ -68,9 +68,7 @@ TEST_F(StagingDamageTest, ResendsAnAttemptWithChangedBytes) {
 }
 
 TEST_F(StagingDamageTest, ReplacesADamagedManifest) {
-  const std::string path = "store/.crossflow/progress/alpha";
-  ASSERT_TRUE(replace_file(*file_system_, path + "/" + file_system_->list_directory(path).value().at(0) + "/manifest",
-                           Bytes(10)));
+  ASSERT_TRUE(network_.catalog.get_database().run_write({{"UPDATE uploads SET manifest = $1", {Bytes(10)}}}));
   EXPECT_TRUE(network_.deliver_file(file_));
 }
 
@@ -79,14 +77,10 @@ TEST_F(StagingDamageTest, ResendsATruncatedAttemptOfAnyAge) {
   EXPECT_TRUE(network_.deliver_file(file_));
 }
 
-TEST_F(StagingDamageTest, ResendsAnAttemptThatIsTruncatedAfterItsCommit) {
+TEST_F(StagingDamageTest, ResendsAnAttemptThatIsTruncatedWhileItsPublicationFails) {
   ASSERT_TRUE(file_system_->open_file("store/alpha", OpenMode::CreateExclusive));  // Makes the publication fail.
   network_.run_for(20s);
-  ASSERT_TRUE(file_system_->has_path("store/.crossflow/ledger/alpha/file.json").value());
   ASSERT_TRUE(open_staged_file()->set_size(1000));
-  const ReceiverCounters& counters = network_.grounds[0].receiver->get_counters();
-  ASSERT_TRUE(
-      network_.run_until([&] { return counters.last_store_error.ends_with("has 1000 bytes, expected 5242880"); }));
   network_.run_for(60s);
   EXPECT_TRUE(network_.finished_file_ids.empty());
   EXPECT_EQ(network_.sources[0].spool->get_usage().file_count, 1);
@@ -94,7 +88,7 @@ TEST_F(StagingDamageTest, ResendsAnAttemptThatIsTruncatedAfterItsCommit) {
   EXPECT_TRUE(network_.deliver_file(file_));
 }
 
-TEST_F(StagingDamageTest, ResendsCommittedFilesWhoseStagingIsRemoved) {
+TEST_F(StagingDamageTest, ResendsCompleteFilesWhoseStagingIsRemoved) {
   ASSERT_TRUE(file_system_->open_file("store/alpha", OpenMode::CreateExclusive));  // Makes the publication fail.
   const TestFile small_file = network_.submit_file({"small", 1000});
   network_.run_for(20s);

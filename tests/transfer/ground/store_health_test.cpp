@@ -15,16 +15,15 @@ StoreHealth apply_events(std::initializer_list<StoreEvent> events) {
 void fail_content_writes(TransferNetwork& network, ErrorCode code) {
   network.grounds[0].store_file_system->set_operation_hook(
       [code](std::string_view operation, const std::string& path) -> Result<> {
-        if (operation != "write" || path.find("/staging/") == std::string::npos) return {};
+        if (operation != "write" || !is_staged_path(path)) return {};
         return make_error(code, "cannot write {}", path);
       });
 }
 
-TEST(StoreHealthTest, FailsOnlyIfItsProbeFailsBeforeAndAfterAnotherSucceeds) {
+TEST(StoreHealthTest, OnlyAProbeEndsASuspicionAndOnlyAWriteAWriteFailure) {
   using enum StoreEvent;
-  EXPECT_EQ(apply_events({OtherProbeSucceeded, ProbeFailed, ProbeFailed}), StoreHealth::Suspected);
-  EXPECT_EQ(apply_events({ProbeFailed, OtherProbeSucceeded, ProbeSucceeded}), StoreHealth::Working);
-  EXPECT_EQ(apply_events({ProbeFailed, OtherProbeSucceeded, ProbeFailed, WriteSucceeded}), StoreHealth::Failed);
+  EXPECT_EQ(apply_events({ProbeFailed, WriteSucceeded, CallSucceeded}), StoreHealth::Suspected);
+  EXPECT_EQ(apply_events({ProbeFailed, ProbeSucceeded}), StoreHealth::Working);
   EXPECT_EQ(apply_events({WriteFailed, ProbeSucceeded, CallFailed, CallSucceeded}), StoreHealth::WriteFailing);
   EXPECT_EQ(apply_events({WriteFailed, WritesEnded, CallSucceeded}), StoreHealth::Working);
 }
@@ -69,8 +68,7 @@ TEST(StoreHealthTest, BacklogThatMakesSlowProgressIsNoStall) {
   TransferNetwork network({.ground_count = 1});
   TransferNetwork::Ground& ground = network.grounds[0];
   ground.store_file_system->set_operation_hook([&](std::string_view operation, const std::string& path) {
-    if (operation == "write" && path.find("/staging/") != std::string::npos)
-      ground.blocking_executor->block_running_job(14s);
+    if (operation == "write" && is_staged_path(path)) ground.blocking_executor->block_running_job(14s);
     return Result<>();
   });
   const auto is_stalled = [&] {
@@ -84,7 +82,7 @@ TEST(StoreHealthTest, BacklogThatMakesSlowProgressIsNoStall) {
 }
 
 TEST(StoreHealthTest, StallExpiresOrEndsWithProgressUnlessAProbeConfirmsIt) {
-  TransferNetwork network({.ground_count = 1, .store_directories = {"store-a", "store-b"}});
+  TransferNetwork network({.ground_count = 1});
   StoreMonitor& monitor = network.grounds[0].receiver->get_store_monitor();
   TimePoint now = network.now;
   const auto is_stalled_after = [&](Duration duration) {
@@ -95,12 +93,10 @@ TEST(StoreHealthTest, StallExpiresOrEndsWithProgressUnlessAProbeConfirmsIt) {
   EXPECT_TRUE(is_stalled_after(1s));
   EXPECT_FALSE(is_stalled_after(5min));
   EXPECT_TRUE(is_stalled_after(15s));
-  monitor.record_write_success(1, now);
+  monitor.record_write_success(0, now);
   EXPECT_FALSE(is_stalled_after(0s));
   monitor.apply_event(0, StoreEvent::ProbeFailed, now);
   EXPECT_TRUE(is_stalled_after(15s));
-  monitor.record_write_success(1, now);
-  EXPECT_TRUE(is_stalled_after(0s));
   EXPECT_TRUE(is_stalled_after(5min));
   monitor.apply_event(0, StoreEvent::ProbeSucceeded, now);
   EXPECT_FALSE(is_stalled_after(0s));
@@ -118,8 +114,8 @@ TEST(StoreHealthTest, GaugeClearsWhenTheRefusedFileIsCancelled) {
 TEST(StoreHealthTest, UnresolvedPublicationIsNoFailureOfTheStore) {
   TransferNetwork network({.ground_count = 1});
   TransferNetwork::Ground& ground = network.grounds[0];
-  ground.store_file_system->set_operation_hook([&](std::string_view, const std::string& path) {
-    if (path.ends_with(".published")) ground.store_file_system->kill_process();
+  ground.store_file_system->set_operation_hook([&](std::string_view operation, const std::string& path) {
+    if (operation == "sync_directory" && path == "store/alpha") ground.store_file_system->kill_process();
     return Result<>();
   });
   const TestFile file = network.submit_file({"small", 1000});
@@ -155,7 +151,7 @@ TEST(StoreHealthTest, BlockedPublicationIsNoFailureOfTheStore) {
 TEST(StoreHealthTest, EntryThatNoCollectionCanRemoveIsNoFailureOfTheStore) {
   TransferNetwork network({.ground_count = 1});
   ASSERT_TRUE(network.deliver_file(network.submit_file({"small", 1000})));
-  ASSERT_TRUE(network.store_disk.mount_observer()->create_directory("store/.crossflow/staging/alpha/small.removed"));
+  ASSERT_TRUE(create_directories(*network.store_disk.mount_observer(), "store/.crossflow/staging/alpha/small.removed"));
   network.grounds[0].store_file_system->set_operation_hook([](std::string_view, const std::string& path) {
     return path.ends_with(".removed") ? make_error(ErrorCode::Io, "Permission denied") : Result<>();
   });
@@ -168,7 +164,7 @@ TEST(StoreHealthTest, CollectionThatHangsIsRepeated) {
   TransferNetwork network({.ground_count = 1});
   int collection_count = 0;
   network.grounds[0].store_file_system->set_operation_hook([&](std::string_view, const std::string& path) {
-    if (path.ends_with("/elections") && ++collection_count == 1)
+    if (path.ends_with("/staging") && ++collection_count == 1)
       network.grounds[0].blocking_executor->block_running_job(1h);
     return Result<>();
   });

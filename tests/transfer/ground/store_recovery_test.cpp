@@ -14,18 +14,6 @@ std::vector<TestFile> submit_mixed_files(TransferNetwork& network, std::uint64_t
   return files;
 }
 
-/// Submits `count` files of `size` bytes whose IDs select the store at `store_index`.
-std::vector<TestFile> submit_files_to_store(TransferNetwork& network, std::size_t store_index, std::size_t count,
-                                            std::uint64_t size) {
-  std::vector<TestFile> files;
-  for (std::uint64_t index = 0; files.size() < count; ++index) {
-    const TestFile file{fmt::format("{}-{}", size, index), size, index};
-    if (network.grounds[0].store->get_store_index(file.get_key()) == store_index)
-      files.push_back(network.submit_file(file));
-  }
-  return files;
-}
-
 void expect_delivery_after_recovery(TransferNetwork& network, const std::vector<TestFile>& files) {
   network.grounds[0].store_file_system->set_operation_hook(nullptr);
   ASSERT_TRUE(network.run_until([&] { return network.finished_file_ids.size() == files.size(); }, 40s));
@@ -37,8 +25,6 @@ void expect_delivery_after_recovery(TransferNetwork& network, const std::vector<
 
 class FailedStoreTest : public testing::TestWithParam<ErrorCode> {
  protected:
-  static constexpr std::size_t kFirstStoreFileCount = 14;  ///< Of files_, by the hash of their IDs.
-
   void fail_paths(const std::string& prefix) {
     network_.grounds[0].store_file_system->set_operation_hook(
         [prefix](std::string_view operation, const std::string& path) -> Result<> {
@@ -60,18 +46,17 @@ INSTANTIATE_TEST_SUITE_P(ErrorCodes, FailedStoreTest,
 TEST_P(FailedStoreTest, OneOfTwoCausesNoBackpressureOrRetransmission) {
   fail_paths("store-b");
   EXPECT_FALSE(network_.run_until([&] { return receiver_.is_backlogged(); }, 5min));
-  EXPECT_EQ(network_.finished_file_ids.size(), kFirstStoreFileCount);
+  EXPECT_EQ(network_.finished_file_ids.size(), files_.size());
   EXPECT_EQ(network_.get_sender().get_counters().repair_symbols, 0);
-  EXPECT_TRUE(receiver_.get_counters().is_store_down);
   expect_delivery_after_recovery(network_, files_);
   EXPECT_FALSE(receiver_.get_counters().is_store_down);
 }
 
-TEST_P(FailedStoreTest, RestartedSourceResumesTheFilesOfTheWorkingStore) {
+TEST_P(FailedStoreTest, RestartedSourceResumesItsFilesInTheWorkingStore) {
   fail_paths("store-b");
   network_.restart_source();
   network_.run_for(20s);
-  EXPECT_EQ(network_.finished_file_ids.size(), kFirstStoreFileCount);
+  EXPECT_EQ(network_.finished_file_ids.size(), files_.size());
   expect_delivery_after_recovery(network_, files_);
 }
 
@@ -86,34 +71,25 @@ TEST_P(FailedStoreTest, BackpressureLastsOnlyWhileAllStoresFail) {
   expect_delivery_after_recovery(network_, files_);
 }
 
-TEST_P(FailedStoreTest, ResumingFilesOfTheFailedStoreDoNotBlockLaterFiles) {
-  fail_paths("store-b");
-  std::ranges::copy(submit_files_to_store(network_, 1, 600, 5000), std::back_inserter(files_));
-  files_.push_back(submit_files_to_store(network_, 0, 1, 5000).front());
-  network_.restart_source();
-  EXPECT_TRUE(network_.deliver_file(files_.back(), 10s));
-  network_.run_for(1min);
-  EXPECT_TRUE(network_.get_sender().get_ground_condition().is_store_down);
+TEST_P(FailedStoreTest, LargeFileLeavesItsFailedStoreAndDelaysNoOther) {
   expect_delivery_after_recovery(network_, files_);
+  const TestFile file = network_.submit_file({"large", 20'000'000});
+  ASSERT_TRUE(network_.run_until_sent(file, 0.1));
+  fail_paths(network_.settings.store_directories.at(
+      network_.grounds[0].store->find_content_store_index(file.get_key()).value()));
+  network_.run_for(3s);
+  EXPECT_TRUE(network_.deliver_file(network_.submit_file({.file_id = "small", .size = 5000, .tenant = "beta"}), 10s));
+  EXPECT_TRUE(network_.deliver_file(file, 1min));
+  EXPECT_LT(network_.decoded_bytes[file.file_id], 1.5 * file.size);
 }
 
-TEST_P(FailedStoreTest, SourceStopsSendingALargeFileOfTheFailedStore) {
-  expect_delivery_after_recovery(network_, files_);
-  fail_paths("store-b");
-  files_.push_back(submit_files_to_store(network_, 1, 1, 20'000'000).front());
-  network_.run_for(1min);
-  EXPECT_LT(network_.decoded_bytes[files_.back().file_id], 2'000'000);
-  EXPECT_TRUE(network_.get_sender().get_ground_condition().is_store_down);
-  expect_delivery_after_recovery(network_, files_);
-}
-
-TEST_P(FailedStoreTest, CancellationOfADeferredFileCompletesAfterTheRecovery) {
-  fail_paths("store-b");
-  const TestFile file = submit_files_to_store(network_, 1, 1, 5000).front();
+TEST_P(FailedStoreTest, CancellationNeedsAnyOneStore) {
+  fail_paths("store");
+  const TestFile file = network_.submit_file({"large", 50'000'000});
   network_.run_for(20s);
   ASSERT_TRUE(network_.cancel_file(file));
   EXPECT_EQ(network_.run_until_final(file, 20s), TransferState::Cancelling);
-  network_.grounds[0].store_file_system->set_operation_hook(nullptr);
+  fail_paths("store-b");
   EXPECT_EQ(network_.run_until_final(file, 10s), TransferState::Cancelled);
 }
 
@@ -136,11 +112,8 @@ class StoreIsolationTest : public testing::Test {
     });
   }
 
-  void expect_delivery_to_store(std::size_t store_index, const std::vector<TestFile>& files) {
-    for (const TestFile& file : files) {
-      if (ground_.store->get_store_index(file.get_key()) != store_index) continue;
-      EXPECT_TRUE(network_.deliver_file(file, 0s));
-    }
+  void expect_delivery(const std::vector<TestFile>& files) {
+    for (const TestFile& file : files) EXPECT_TRUE(network_.deliver_file(file, 0s));
   }
 
   TransferNetwork network_{{.ground_count = 1,
@@ -153,33 +126,21 @@ TEST_F(StoreIsolationTest, HungStoreOccupiesNeitherJobsNorBacklogOfTheOthers) {
   set_faults("store-b");
   const std::vector<TestFile> files = submit_mixed_files(network_, 60);
   network_.run_for(6s);
-  EXPECT_EQ(ground_.receiver->get_counters().failed_stores, 1);
   EXPECT_FALSE(network_.run_until([&] { return ground_.receiver->is_backlogged(); }, 20s));
-  for (const std::size_t store_index : {0, 2}) expect_delivery_to_store(store_index, files);
+  expect_delivery(files);
   ground_.blocking_executor->complete_jobs(TimePoint::max(), network_.now);
   expect_delivery_after_recovery(network_, files);
 }
 
 TEST_F(StoreIsolationTest, FailedStoreRecoversWhileAnotherHangs) {
-  set_faults("store-a", "store-b");
-  const std::vector<TestFile> files = submit_mixed_files(network_, 60);
+  set_faults(std::nullopt, "store");
+  std::vector<TestFile> files;  // StalledStoreTest covers large files, because it simulates the duration of a write.
+  for (std::uint64_t index = 0; index < 60; ++index)
+    files.push_back(network_.submit_file({std::to_string(index), 100'000, index}));
   network_.run_for(30s);
-  expect_delivery_to_store(2, files);
   set_faults("store-a");
   network_.run_for(20s);
-  expect_delivery_to_store(1, files);
-}
-
-TEST_F(StoreIsolationTest, DeferredFilesOfOneStoreDoNotDelayTheRecoveryOfAnother) {
-  set_faults(std::nullopt, "store-a");
-  submit_files_to_store(network_, 0, 4000, 10);
-  network_.run_for(60s);
-  set_faults("store-b", "store-a");
-  const TestFile file = submit_files_to_store(network_, 1, 1, 5000).front();
-  network_.run_for(40s);
-  set_faults(std::nullopt, "store-a");
-  ground_.blocking_executor->complete_jobs(TimePoint::max(), network_.now);
-  EXPECT_TRUE(network_.deliver_file(file, 15s));
+  expect_delivery(files);
 }
 
 TEST_F(StoreIsolationTest, HangOfAllStoresCausesBackpressureInsteadOfRetransmission) {
@@ -192,34 +153,23 @@ TEST_F(StoreIsolationTest, HangOfAllStoresCausesBackpressureInsteadOfRetransmiss
   EXPECT_EQ(ground_.receiver->get_counters().deferred_segments, 0);
 }
 
-TEST_F(StoreIsolationTest, SlowStoreCountsAsFailedOnlyUntilItsFirstProbeReturns) {
+TEST_F(StoreIsolationTest, SlowStoreCausesNeitherAnOutageNorADeferral) {
   set_job_duration("store-b", 12s);
   const std::vector<TestFile> files = submit_mixed_files(network_, 30);
-  network_.run_for(15s);
-  EXPECT_FALSE(network_.run_until([&] { return ground_.receiver->get_counters().failed_stores > 0; }, 3min));
-  expect_delivery_to_store(1, files);
-}
-
-TEST_F(StoreIsolationTest, SlowStoreThatBlocksNoOtherIsNotDown) {
-  set_job_duration("store-b", 20s);
-  const TestFile file = submit_files_to_store(network_, 1, 1, 600'000).front();
-  EXPECT_FALSE(network_.run_until([&] { return ground_.receiver->get_counters().is_store_down; }, 25s));
-  EXPECT_TRUE(network_.deliver_file(file, 0s));
+  EXPECT_FALSE(network_.run_until([&] { return ground_.receiver->get_counters().is_store_down; }, 3min));
+  expect_delivery(files);
   EXPECT_EQ(ground_.receiver->get_counters().deferred_segments, 0);
 }
 
 TEST_F(StoreIsolationTest, OneHungProbeDelaysNoFile) {
   bool has_hung = false;
-  ground_.store_file_system->set_operation_hook([&](std::string_view, const std::string& path) {
-    const bool is_probe = path.find("/probe_") != std::string::npos;
-    if (path.starts_with("store-b") && is_probe && !std::exchange(has_hung, true))
-      ground_.blocking_executor->block_running_job(45s);
-    if (path.starts_with("store-b/.crossflow/staging") && !has_hung) ground_.blocking_executor->block_running_job(8s);
+  ground_.store_file_system->set_operation_hook([&](std::string_view operation, const std::string& path) {
+    const bool is_probe = operation == "write" && path.find("/temporary/") != std::string::npos;
+    if (is_probe && !std::exchange(has_hung, true)) ground_.blocking_executor->block_running_job(45s);
+    if (operation == "write" && is_staged_path(path) && !has_hung) ground_.blocking_executor->block_running_job(8s);
     return Result<>();
   });
-  const TimePoint start_time = network_.now;
-  EXPECT_TRUE(network_.deliver_file(submit_files_to_store(network_, 1, 1, 3'000'000).front(), 2min));
-  EXPECT_LT(to_seconds(network_.now - start_time), 12);
+  EXPECT_TRUE(network_.deliver_file(network_.submit_file({"large", 3'000'000}), 12s));
   EXPECT_TRUE(has_hung);
   EXPECT_EQ(ground_.receiver->get_counters().deferred_segments, 0);
 }
@@ -231,33 +181,25 @@ TEST_F(StoreIsolationTest, CallThatHangsInAWorkingStoreIsRepeated) {
     ground_.blocking_executor->block_running_job(1h);
     return make_error(ErrorCode::Unavailable, "timeout on {}", path);
   });
-  const TestFile file = submit_files_to_store(network_, 1, 1, 5000).front();
-  EXPECT_FALSE(network_.run_until([&] { return network_.is_visible(file); }, 4min));
-  EXPECT_TRUE(network_.deliver_file(file, 70s));
+  EXPECT_TRUE(network_.deliver_file(network_.submit_file({"small", 5000}), 10s));
+  EXPECT_TRUE(has_hung);
 }
 
-TEST_F(StoreIsolationTest, FilesOfAFailedStoreDoNotExhaustTheLimitOnOpenFiles) {
-  set_faults(std::nullopt, "store-b");
-  submit_files_to_store(network_, 1, 16'500, 0);
-  network_.run_for(40s);
-  EXPECT_TRUE(network_.deliver_file(submit_files_to_store(network_, 0, 1, 5000).front(), 2s));
-}
-
-TEST_F(StoreIsolationTest, CancellationFreesAStoreThatItsFileHasFilled) {
+TEST(StoreRecoveryTest, CancellationFreesAStoreThatItsFileHasFilled) {
   constexpr std::uint64_t kFreeBytes = 50'000;
-  const TestFile file = submit_files_to_store(network_, 1, 1, 10'000'000).front();
-  ASSERT_TRUE(network_.run_until_sent(file, 0.5));
-  ground_.store_file_system->set_operation_hook([&](std::string_view operation, const std::string& path) -> Result<> {
-    const bool is_full = operation == "sync" && path.starts_with("store-b") &&
-                         measure_tree_bytes(network_.store_disk, path) > kFreeBytes &&
-                         measure_tree_bytes(network_.store_disk, "store-b/.crossflow/staging") >= file.size;
-    if (is_full) return make_error(ErrorCode::NoSpace, "cannot sync {}", path);
-    return {};
-  });
-  ASSERT_TRUE(network_.run_until([&] { return ground_.receiver->get_counters().failed_stores == 1; }));
-  ASSERT_TRUE(network_.cancel_file(file));
-  EXPECT_EQ(network_.run_until_final(file, 20s), TransferState::Cancelled);
-  EXPECT_TRUE(network_.deliver_file(submit_files_to_store(network_, 1, 1, 100'000).front()));
+  TransferNetwork network({.ground_count = 1, .receiver = {.max_store_backlog_bytes = 1'000'000}});
+  const TestFile file = network.submit_file({"large", 10'000'000});
+  ASSERT_TRUE(network.run_until_sent(file, 0.5));
+  network.grounds[0].store_file_system->set_operation_hook(
+      [&](std::string_view operation, const std::string& path) -> Result<> {
+        const bool is_full = operation == "sync" && measure_tree_bytes(network.store_disk, path) > kFreeBytes &&
+                             measure_tree_bytes(network.store_disk, "store/.crossflow/staging") >= file.size;
+        return is_full ? make_error(ErrorCode::NoSpace, "cannot sync {}", path) : Result<>();
+      });
+  ASSERT_TRUE(network.run_until([&] { return network.grounds[0].receiver->get_counters().is_store_down; }));
+  ASSERT_TRUE(network.cancel_file(file));
+  EXPECT_EQ(network.run_until_final(file, 20s), TransferState::Cancelled);
+  EXPECT_TRUE(network.deliver_file(network.submit_file({"small", 100'000})));
 }
 
 TEST(StoreRecoveryTest, NearlyFullStoreCausesBackpressureInsteadOfRetransmission) {
@@ -280,7 +222,7 @@ TEST(StoreRecoveryTest, RefusedFilesResumeSoonAfterALongRefusal) {
     TransferNetwork network({.ground_count = 1});
     network.grounds[0].store_file_system->set_operation_hook(
         [code](std::string_view operation, const std::string& path) -> Result<> {
-          if (operation != "write" || path.find("/staging/") == std::string::npos) return {};
+          if (operation != "write" || !is_staged_path(path)) return {};
           return make_error(code, "cannot write {}", path);
         });
     const std::vector<TestFile> files = submit_mixed_files(network, 10);

@@ -1,1 +1,0 @@
-crossflow_add_module(release_protocol crossflow_store)

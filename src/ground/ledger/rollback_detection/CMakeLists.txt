@@ -1,1 +1,0 @@
-crossflow_add_module(rollback_detection crossflow_store_backends)

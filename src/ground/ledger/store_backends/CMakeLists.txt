@@ -1,1 +1,0 @@
-crossflow_add_module(store_backends crossflow_release_protocol crossflow_s3)

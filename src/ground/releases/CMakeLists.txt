@@ -1,1 +1,0 @@
-crossflow_add_module(releases crossflow_delivery crossflow_rollback_detection acl)

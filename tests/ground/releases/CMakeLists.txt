@@ -1,1 +1,0 @@
-crossflow_add_tests(releases crossflow_releases crossflow_simulated_disk)
