@@ -178,6 +178,63 @@ def test_sender_gets_a_port_only_for_the_cookie_of_its_own_address(fleet):
         wait_until(lambda: len(ground.get_report()["ports"]) == 1)
 
 
+def test_one_host_without_a_certificate_takes_only_some_of_the_pending_ports(fleet):
+    ground = add_dialing_node(fleet, "ground", "ground")
+    fleet.start_nodes()
+    address = split_address(ground.settings["listen"])
+    for host, sender_count, port_count in ("127.0.8.1", 24, 16), ("127.0.8.2", 1, 17):
+        for _ in range(sender_count):
+            with socket.socket(type=socket.SOCK_DGRAM) as sender:
+                sender.bind((host, 0))
+                wait_until(lambda: sender.sendto(DISCOVERY, address) and select([sender], [], [], 0.2)[0])
+                sender.sendto(b"\x2f" + sender.recv(2048)[1:], address)
+        wait_until(lambda: len(ground.get_report()["ports"]) == port_count)
+
+
+@pytest.mark.parametrize("listen_host", ["127.0.0.1", "0.0.0.0"])
+@pytest.mark.parametrize("station_count", [1, 2])
+def test_regions_with_only_configured_ports_cause_no_repair(fleet, listen_host, station_count):
+    grounds, stations = [fleet.add_node(name, "ground") for name in ("east", "west")], []
+    for ground in grounds:
+        for index in range(station_count):
+            stations.append(fleet.add_node(f"station-{len(stations)}", "station"))
+            stations[-1].binary = LAST_RELEASE_BINARY if index else stations[-1].binary
+            link_nodes(stations[-1], ground, 400)
+        ground.settings["listen"] = ground.settings["listen"].replace("127.0.0.1", listen_host)
+    source = add_source(fleet, *stations)
+    fleet.start_nodes()
+    wait_until(lambda: "west" in list_peers(grounds[0]) and "east" in list_peers(grounds[1]))
+    wait_until(lambda: len(list_peers(source)) == len(stations))
+    send_files(fleet, source, "scene", 10, 3_000_000)
+    assert sum(ground.get_report()["node"]["redirected_symbols"] for ground in grounds) > 0
+    assert source.get_report()["sender"]["repair_symbols"] == 0
+
+    grounds[0].stop(signal.SIGKILL)
+    wait_until(lambda: "east" not in list_peers(grounds[1]))
+    grounds[0].start()
+    wait_until(lambda: "east" in list_peers(grounds[1]))
+
+
+def test_fleet_status_names_an_advertised_address_that_does_not_answer_once(fleet, silent_address):
+    first = add_dialing_node(fleet, "first", "ground")
+    seed = first.settings["listen"]
+    second = add_dialing_node(fleet, "second", "ground", seed, advertise=silent_address)
+    for index in range(2):
+        add_dialing_node(fleet, f"station-{index}", "station", seed)
+    fleet.start_nodes()
+
+    def list_faults():
+        lines = run_crossflow("fleet", "status", "--socket", first.socket_path).stdout.splitlines()
+        return [line for line in lines if line.startswith("FAULT")]
+
+    prefix = f"FAULT station-0, station-1 ground address: a running ground node does not answer at {silent_address};"
+    wait_until(lambda: [line.startswith(prefix) for line in list_faults()] == [True], interval_s=0.5)
+    second.stop()
+    second.settings["backhaul"]["advertise"] = second.settings["listen"]
+    second.start()
+    wait_until(lambda: not list_faults(), interval_s=0.5)
+
+
 @pytest.mark.parametrize(
     "role, backhaul, problem",
     [
@@ -207,11 +264,19 @@ def test_inventory_with_seeds_changes_no_station_for_a_new_ground_node(fleet):
     assert "127.0.0.3:7400" in (output / "station-1.toml").read_text()
 
 
-def test_files_avoid_a_region_that_has_lost_the_store(fleet):
+@pytest.fixture
+def silent_address():
+    with socket.socket(type=socket.SOCK_DGRAM) as silent_socket:
+        silent_socket.bind(("127.0.0.1", 0))
+        yield f"127.0.0.1:{silent_socket.getsockname()[1]}"
+
+
+def test_files_avoid_an_unlinked_region_that_has_lost_the_store(fleet, silent_address):
     source = fleet.add_chain(relay_count=1)
     station, ground = fleet.add_node("east-station", "station"), fleet.add_node("east", "ground")
     link_nodes(source, station, 200)
     link_nodes(station, ground, 200)
+    ground.settings["backhaul"] = {"seeds": [], "rate_mbps": 200, "advertise": silent_address}
     ground.settings["store"] = {"locations": [mount := fleet.directory / "east-store"]}
     mount.symlink_to(fleet.store_directory)
     fleet.start_nodes()

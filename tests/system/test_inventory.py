@@ -90,7 +90,8 @@ def test_new_station_and_ground_node_restart_nothing(fleet: LocalFleet) -> None:
     text += f'settings.ports = [{{ listen = "{antenna}", peer = "{terminal}", rate_mbps = 100 }}]\n'
     apply_inventory()
     for node in fleet.nodes.values():
-        wait_until(lambda: sum(port["is_usable"] for port in node.get_report()["ports"]) == len(node.settings["ports"]))
+        port_count = len(node.settings["ports"]) + ("store" in node.settings)  # The ground nodes dial each other.
+        wait_until(lambda: sum(port["is_usable"] for port in node.get_report()["ports"]) == port_count)
         assert len(node.read_log_events("node_started")) == 1
     Operator(fleet, "ground-2").wait_for_nodes(*fleet.nodes)
 

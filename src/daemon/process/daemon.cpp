@@ -81,10 +81,7 @@ class Daemon {
     ASSIGN_OR_RETURN(role_, open_role({configuration_, environment_, tasks_, change_supervisor_}));
     node_ = &role_->get_node();
     loop_.emplace(*node_, *network_, tasks_, configuration_.node.poll_interval, environment_.wall_clock);
-    if (udp_network_ != nullptr && !configuration_.backhaul_listen.empty()) {
-      dialer_.emplace(configuration_.backhaul_listen, configuration_.node.backhaul, *node_, *udp_network_, tasks_,
-                      faults_);
-    }
+    start_dialer();
     state_directory_.refresh_binding();
     RETURN_IF_ERROR(start_servers());
     faults_.record_result("state_directory", state_directory_.get_fault());
@@ -132,6 +129,18 @@ class Daemon {
     if (credentials_.get_identity().role == Role::Ground) udp_network_->allow_roaming();
     port_connectors_.emplace_back(configuration_.port_endpoints, *udp_network_, tasks_, faults_);
     return {};
+  }
+
+  void start_dialer() {
+    if (udp_network_ == nullptr) return;
+    DialerSettings settings{configuration_.node.backhaul, configuration_.backhaul_listen, configuration_.port_endpoints,
+                            std::bind_front(&RoleService::publish_address, role_.get())};
+    if (settings.listen.empty()) {
+      if (credentials_.get_identity().role != Role::Ground || settings.configured_ports.empty()) return;
+      for (const PortSettings& port : configuration_.node.ports)
+        settings.backhaul.rate = std::max({settings.backhaul.rate, port.send_rate, port.receive_rate});
+    }
+    dialer_.emplace(std::move(settings), *node_, *udp_network_, tasks_, faults_);
   }
 
   /// Fails only if another process has the API socket, because this node's clients would then send files to that one.
@@ -238,16 +247,19 @@ class Daemon {
   }
 
   Result<> append_ports(const NodeConfiguration& changed, TimePoint now) {
-    if (dialer_ && dialer_->has_ports()) return {};  // They have the next indices.
-    const auto first_port = static_cast<PortIndex>(configuration_.node.ports.size());
-    for (const PortSettings& port : std::span(changed.node.ports).subspan(first_port)) {
+    // Dialed ports have the next indices, and a station's contacts refer to those of the file.
+    if (credentials_.get_identity().role == Role::Station && dialer_ && dialer_->has_ports()) return {};
+    const std::size_t previous_count = configuration_.node.ports.size();
+    const auto first_port = static_cast<PortIndex>(udp_network_->get_port_count());
+    for (const PortSettings& port : std::span(changed.node.ports).subspan(previous_count)) {
       udp_network_->add_port();
       node_->add_port(port, now);
     }
     configuration_.node.ports = changed.node.ports;
     configuration_.port_endpoints = changed.port_endpoints;
     configuration_.startup_values["ports"] = changed.startup_values.at("ports");
-    port_connectors_.emplace_back(configuration_.port_endpoints, *udp_network_, tasks_, faults_, first_port);
+    port_connectors_.emplace_back(std::span(changed.port_endpoints).subspan(previous_count), *udp_network_, tasks_,
+                                  faults_, first_port);
     return {};
   }
 

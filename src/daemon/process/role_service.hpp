@@ -43,6 +43,8 @@ class RoleService {
   virtual void add_counters(NodeReport& /*report*/) const {}
   /// Appends the active faults that are not in the node's statistics. Runs at least once a second.
   virtual void add_faults(std::vector<ComponentFault>& /*faults*/) const {}
+  /// Runs twice a second on a ground node, with the address at which the others dial it.
+  virtual void publish_address(const std::string& /*address*/, TimePoint /*now*/) {}
   /// Runs after each step of the event loop.
   virtual void finish_step() {}
   virtual void apply_configuration(const NodeConfiguration& /*changed*/) {}

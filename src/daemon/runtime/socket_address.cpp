@@ -4,6 +4,9 @@
 #include <netdb.h>
 
 #include <charconv>
+#include <utility>
+
+#include "base/core/posix.hpp"
 
 namespace crossflow {
 namespace {
@@ -79,6 +82,25 @@ bool is_own_address(const SocketAddress& address, const SocketAddress& listen) {
     is_local |= entry->ifa_addr != nullptr && format_host(entry->ifa_addr) == host;
   freeifaddrs(interfaces);
   return is_local;
+}
+
+bool is_same_host(const SocketAddress& first, const SocketAddress& second) {
+  if (first.get_family() == AF_INET || IN6_IS_ADDR_V4MAPPED(&first.storage.sin6_addr))
+    return format_host(first.data()) == format_host(second.data());
+  return std::memcmp(&first.storage.sin6_addr, &second.storage.sin6_addr, sizeof(in6_addr) / 2) == 0;
+}
+
+Result<SocketAddress> find_local_address(SocketAddress listen, const SocketAddress& peer, bool keeps_port) {
+  const in_port_t port = std::exchange(listen.storage.sin6_port, 0);
+  const FileDescriptor descriptor(socket(listen.get_family(), SOCK_DGRAM | SOCK_CLOEXEC, 0));
+  SocketAddress address;
+  socklen_t size = sizeof(address.storage);
+  if (!descriptor || bind(descriptor.get(), listen.data(), listen.size()) != 0 ||
+      connect(descriptor.get(), peer.data(), peer.size()) != 0 ||
+      getsockname(descriptor.get(), reinterpret_cast<sockaddr*>(&address.storage), &size) != 0)
+    return make_errno_error(ErrorCode::Io, "cannot find the local address toward {}", to_string(peer));
+  if (keeps_port) address.storage.sin6_port = port;
+  return address;
 }
 
 std::string to_string(const SocketAddress& address) {

@@ -31,6 +31,12 @@ struct SocketAddress {
 /// Returns true if a socket that is bound to `listen` receives what this host sends to `address`. Requires one family.
 bool is_own_address(const SocketAddress& address, const SocketAddress& listen);
 
+/// Returns true for equal IPv4 addresses, and for IPv6 addresses of one /64, all of which one host can have.
+bool is_same_host(const SocketAddress& first, const SocketAddress& second);
+/// Returns `listen`, with this host's address toward `peer` for a wildcard, and with an unused UDP port unless
+/// `keeps_port`. Sends nothing. Requires one family.
+Result<SocketAddress> find_local_address(SocketAddress listen, const SocketAddress& peer, bool keeps_port);
+
 std::string to_string(const SocketAddress& address);
 
 }  // namespace crossflow

@@ -20,38 +20,52 @@ constexpr Duration kLookupWaitDuration = 20ms;
 constexpr Duration kAcceptedPortTimeout = 10s;
 /// Bounds the memory and the handshakes that senders without a certificate can cause.
 constexpr std::ptrdiff_t kMaxPendingPortCount = 128;
+/// One host cannot take them all.
+constexpr std::ptrdiff_t kMaxPendingHostPortCount = 16;
 
 }  // namespace
 
-BackhaulDialer::BackhaulDialer(std::string listen, BackhaulSettings settings, Node& node, UdpNetwork& network,
-                               TaskQueue& tasks, FaultTable& faults)
-    : listen_text_(std::move(listen)),
-      settings_(std::move(settings)),
+BackhaulDialer::BackhaulDialer(DialerSettings settings, Node& node, UdpNetwork& network, TaskQueue& tasks,
+                               FaultTable& faults)
+    : settings_(std::move(settings)),
       node_(node),
       network_(network),
       tasks_(tasks),
       thread_(start_periodic_thread(kDialInterval, [this, &faults] {
         const Result<> result = open_socket().and_then([this] { return dial_ground_nodes(); });
-        if (!tasks_.is_closed()) faults.record_result("backhaul", result);
+        // The ports have their own faults, which cover those of an address that is derived from one.
+        if (!tasks_.is_closed() && !settings_.listen.empty()) faults.record_result("backhaul", result);
         return !tasks_.is_closed();
       })) {}
 
 Result<> BackhaulDialer::open_socket() {
   if (listen_) return {};
-  ASSIGN_OR_RETURN(const SocketAddress listen, SocketAddress::parse(listen_text_));
+  ASSIGN_OR_RETURN(const SocketAddress listen,
+                   settings_.listen.empty() ? derive_listen_address() : SocketAddress::parse(settings_.listen));
   return tasks_.await_result<void>([&](TimePoint /*now*/) -> Result<> {
     UdpNetwork::SenderHandler handler;
-    if (!settings_.advertise.empty()) handler = std::bind_front(&BackhaulDialer::accept_sender, this);
+    if (!settings_.backhaul.advertise.empty()) handler = std::bind_front(&BackhaulDialer::accept_sender, this);
     RETURN_IF_ERROR(network_.open_shared_socket(listen, std::move(handler)));
     listen_ = listen;
     return {};
   });
 }
 
+Result<SocketAddress> BackhaulDialer::derive_listen_address() {
+  const PortEndpoints& first_port = settings_.configured_ports.front();
+  ASSIGN_OR_RETURN(const PortAddresses addresses, first_port.resolve_addresses());
+  // A port with a socket of its own receives from any sender, which a second port on that socket would end.
+  const bool shares_socket =
+      std::ranges::count(settings_.configured_ports, first_port.listen, &PortEndpoints::listen) > 1;
+  ASSIGN_OR_RETURN(const SocketAddress address, find_local_address(addresses.listen, addresses.peer, shares_socket));
+  own_address_ = to_string(address);
+  return shares_socket ? addresses.listen : address;
+}
+
 Result<> BackhaulDialer::dial_ground_nodes() {
   ASSIGN_OR_RETURN(std::vector<std::string> names,
                    tasks_.await_result<std::vector<std::string>>([this](TimePoint now) { return release_ports(now); }));
-  if (!settings_.advertise.empty()) names.insert(names.begin(), settings_.advertise);
+  if (!settings_.backhaul.advertise.empty()) names.insert(names.begin(), settings_.backhaul.advertise);
   std::erase_if(resolutions_, [&](const auto& entry) { return std::ranges::count(names, entry.first) == 0; });
   std::optional<SocketAddress> advertised_address;
   std::vector<std::string> errors;
@@ -60,11 +74,11 @@ Result<> BackhaulDialer::dial_ground_nodes() {
     if (!peer) continue;
     if (!*peer) {
       // A node need not resolve its own name, and a removed node's name stays in the records for a while.
-      if (std::ranges::count(settings_.seeds, name) > 0) errors.push_back(peer->error().message);
+      if (std::ranges::count(settings_.backhaul.seeds, name) > 0) errors.push_back(peer->error().message);
       continue;
     }
     // All nodes can have the same list of seeds, so one of them may be this node.
-    if (name == settings_.advertise) advertised_address = **peer;
+    if (name == settings_.backhaul.advertise) advertised_address = **peer;
     if (**peer == advertised_address || is_own_address(**peer, *listen_)) continue;
     RETURN_IF_ERROR(tasks_.await_result<void>([&](TimePoint now) {
       dial_address(name, **peer, now);
@@ -95,6 +109,7 @@ std::optional<Result<SocketAddress>> BackhaulDialer::resolve_name(const std::str
 }
 
 std::vector<std::string> BackhaulDialer::release_ports(TimePoint now) {
+  if (!own_address_.empty()) settings_.publish_address(own_address_, now);
   GroundAddresses addresses = node_.list_ground_addresses(now);
   for (auto& [index, port] : ports_) {
     if (!port.peer) continue;
@@ -133,7 +148,12 @@ void BackhaulDialer::accept_sender(const SocketAddress& sender, TimePoint now) {
   const auto is_pending = [&](const auto& entry) {
     return entry.second.peer && entry.second.dialed_address.empty() && !has_session(entry.first);
   };
-  if (std::ranges::count_if(ports_, is_pending) < kMaxPendingPortCount) return open_port(sender, "", now);
+  const auto is_pending_for_host = [&](const auto& entry) {
+    return is_pending(entry) && is_same_host(sender, *entry.second.peer);
+  };
+  if (std::ranges::count_if(ports_, is_pending) < kMaxPendingPortCount &&
+      std::ranges::count_if(ports_, is_pending_for_host) < kMaxPendingHostPortCount)
+    return open_port(sender, "", now);
   log_event(LogLevel::Warning, "dial_refused",
             {{"address", to_string(sender)}, {"error", "too many senders have not completed their handshakes"}});
 }
@@ -148,7 +168,7 @@ void BackhaulDialer::open_port(const SocketAddress& peer, std::string dialed_add
     }
     entry = ports_.try_emplace(static_cast<PortIndex>(network_.get_port_count())).first;
     network_.add_port();
-    node_.add_port({settings_.rate, settings_.rate}, now);
+    node_.add_port({settings_.backhaul.rate, settings_.backhaul.rate}, now);
   }
   if (network_.connect_port(entry->first, {*listen_, peer})) entry->second = {peer, std::move(dialed_address), now};
 }

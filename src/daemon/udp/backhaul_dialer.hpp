@@ -13,13 +13,22 @@
 
 namespace crossflow {
 
-/// Its ports follow the configured ones, and share the socket of `listen`. A port that is no longer needed stays
-/// without an address until the next one is.
+struct DialerSettings {
+  BackhaulSettings backhaul;
+  /// The socket of the dialed ports. Empty for a ground node without [backhaul], which dials only the other ground
+  /// nodes, from the address of the first of `configured_ports`, and accepts no unknown sender.
+  std::string listen;
+  std::vector<PortEndpoints> configured_ports;
+  /// Runs on the node's thread in each round, with the address at which a ground node is dialed.
+  std::function<void(const std::string&, TimePoint)> publish_address;
+};
+
+/// Its ports follow the configured ones, and share one socket. A port that is no longer needed stays without an
+/// address until the next one is.
 class BackhaulDialer {
  public:
   /// Construct it on the thread that owns `node`, `network` and `tasks`, and close `tasks` before destroying it.
-  BackhaulDialer(std::string listen, BackhaulSettings settings, Node& node, UdpNetwork& network, TaskQueue& tasks,
-                 FaultTable& faults);
+  BackhaulDialer(DialerSettings settings, Node& node, UdpNetwork& network, TaskQueue& tasks, FaultTable& faults);
 
   [[nodiscard]] bool has_ports() const { return !ports_.empty(); }
 
@@ -35,8 +44,9 @@ class BackhaulDialer {
     TimePoint lookup_time = TimePoint::min();
   };
 
-  // These three run on thread_, because a resolver can block.
+  // These four run on thread_, because a resolver can block.
   Result<> open_socket();
+  Result<SocketAddress> derive_listen_address();
   Result<> dial_ground_nodes();
   /// Returns nullopt until the first lookup of `name` has ended.
   std::optional<Result<SocketAddress>> resolve_name(const std::string& name);
@@ -49,8 +59,8 @@ class BackhaulDialer {
   void release_port(PortIndex port, TimePoint now);
   [[nodiscard]] bool has_session(PortIndex port) const;
 
-  const std::string listen_text_;
-  const BackhaulSettings settings_;
+  const DialerSettings settings_;
+  std::string own_address_ = settings_.backhaul.advertise;  // Constant once the socket is open.
   Node& node_;
   UdpNetwork& network_;
   TaskQueue& tasks_;

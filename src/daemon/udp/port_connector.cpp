@@ -13,10 +13,12 @@ constexpr Duration kLookupInterval = 4s;
 PortConnector::PortConnector(std::span<const PortEndpoints> ports, UdpNetwork& network, TaskQueue& tasks,
                              FaultTable& faults, PortIndex first_port)
     : network_(network), tasks_(tasks), faults_(faults) {
-  for (PortIndex port = first_port; port < ports.size(); ++port) {
+  PortIndex port = first_port;
+  for (const PortEndpoints& endpoints : ports) {
     const auto connect_port = std::bind_front(&UdpNetwork::connect_port, &network, port);
-    if (!ports[port].is_numeric() || !record_attempt(port, ports[port].resolve_addresses().and_then(connect_port)))
-      retried_ports_.emplace(port, Port{ports[port]});
+    if (!endpoints.is_numeric() || !record_attempt(port, endpoints.resolve_addresses().and_then(connect_port)))
+      retried_ports_.emplace(port, Port{endpoints});
+    ++port;
   }
   if (retried_ports_.empty()) return;
   thread_ = start_periodic_thread(kConnectInterval, [this] {

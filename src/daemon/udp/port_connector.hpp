@@ -15,7 +15,7 @@ class PortConnector {
  public:
   /// Construct it on the thread that owns `network` and `tasks`, and close `tasks` before destroying it. Ports with
   /// numeric addresses are tried at once. Host names are resolved on another thread, because a resolver can block.
-  /// The ports before `first_port` are skipped.
+  /// The first of `ports` has the index `first_port`.
   PortConnector(std::span<const PortEndpoints> ports, UdpNetwork& network, TaskQueue& tasks, FaultTable& faults,
                 PortIndex first_port = 0);
 

@@ -1,9 +1,12 @@
 #include "fleet/operations/fleet_text.hpp"
 
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include <cmath>
+#include <map>
 #include <nlohmann/json.hpp>
+#include <span>
 #include <sstream>
 
 #include "api/client/text_table.hpp"
@@ -37,14 +40,28 @@ std::string get_percent_cell(const Json& object, const char* part_field, const c
   return fmt::format("{:.0f}%", std::floor(100 * object.value(part_field, 0.0) / object.value(whole_field, 0.0)));
 }
 
-std::string format_faults(const Json& node) {
-  std::string text;
-  for (const Json& fault : node.at("faults")) {
-    text += mask_control_characters(fmt::format("FAULT {} {}: {}", get_cell(node, "name"), get_cell(fault, "component"),
-                                                get_cell(fault, "message"))) +
-            '\n';
+/// Stations with the same fault share a line, because each reports a slow or silent ground node.
+std::string format_faults(const Json& nodes) {
+  constexpr std::size_t kMaxListedNameCount = 3;
+  std::vector<std::pair<std::string, std::vector<std::string>>> faults;
+  std::map<std::pair<std::string, std::string>, std::size_t> indices;
+  for (const Json& node : nodes) {
+    for (const Json& fault : node.at("faults")) {
+      const std::string text = get_cell(fault, "component") + ": " + get_cell(fault, "message");
+      const auto [entry, is_new] =
+          indices.try_emplace({text, node.at("role") == "station" ? "" : get_cell(node, "name")}, faults.size());
+      if (is_new) faults.push_back({text, {}});
+      faults[entry->second].second.push_back(get_cell(node, "name"));
+    }
   }
-  return text;
+  std::string lines;
+  for (const auto& [text, names] : faults) {
+    const auto listed = std::span(names).first(std::min(names.size(), kMaxListedNameCount));
+    const std::string others =
+        listed.size() < names.size() ? fmt::format(" and {} more", names.size() - listed.size()) : "";
+    lines += mask_control_characters(fmt::format("FAULT {}{} {}", fmt::join(listed, ", "), others, text)) + '\n';
+  }
+  return lines;
 }
 
 /// A ground node of an earlier version omits the field.
@@ -64,7 +81,6 @@ std::string format_encryption(const Json& nodes) {
 
 std::string format_node_table(const Json& nodes) {
   TextRows rows{{"NODE", "ROLE", "AGE", "HOPS", "LINKS", "SPOOL", "USED", "FULL_IN", "OPEN", "VERSION"}};
-  std::string faults;
   for (const Json& node : nodes) {
     const bool is_satellite = node.at("role") == "satellite";
     rows.push_back({get_cell(node, "name"), get_cell(node, "role"),
@@ -75,9 +91,8 @@ std::string format_node_table(const Json& nodes) {
                     get_percent_cell(node, "spool_used_bytes", "spool_capacity_bytes"),
                     get_duration_cell(node, "seconds_until_full"),
                     is_satellite ? get_cell(node, "open_transfers") : "-", get_cell(node, "version")});
-    faults += format_faults(node);
   }
-  return format_text_table(rows) + format_encryption(nodes) + faults;
+  return format_text_table(rows) + format_encryption(nodes) + format_faults(nodes);
 }
 
 std::string format_links(const Json& links) {

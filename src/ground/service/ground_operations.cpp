@@ -335,6 +335,8 @@ void GroundOperations::add_metrics_routes(HttpRouter& router) {
   router.add_route({"GET", "/metrics/fleet", {}, std::bind_front(&State::get_metrics, state_.get())});
 }
 
+const StoreAccess& GroundOperations::get_store_access() const { return state_->access_store; }
+
 void GroundOperations::add_faults(std::vector<ComponentFault>& faults) const {
   state_->policy_publisher.add_faults(faults);
 }

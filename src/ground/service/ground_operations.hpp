@@ -2,6 +2,7 @@
 #pragma once
 
 #include "daemon/process/role_service.hpp"
+#include "fleet/operations/record_store.hpp"
 
 namespace crossflow {
 
@@ -17,6 +18,7 @@ class GroundOperations {
   void add_metrics_routes(HttpRouter& router);
   /// Follows a step of the wall clock, and passes new satellites to the command log. Call it every few seconds.
   void refresh_state();
+  [[nodiscard]] const StoreAccess& get_store_access() const;
   void add_faults(std::vector<ComponentFault>& faults) const;
 
  private:

@@ -1,6 +1,7 @@
 #include "ground/service/ground_services.hpp"
 
 #include "fleet/telemetry/telemetry_reporter.hpp"
+#include "ground/service/address_exchange.hpp"
 #include "ground/service/ground_operations.hpp"
 #include "ground/service/migration_command.hpp"
 #include "ground/service/store_locations.hpp"
@@ -31,6 +32,7 @@ struct GroundService final : RoleService {
     input.wall_time = WallTime::clock::now();
     if (operations) operations->refresh_state();
   }
+  void publish_address(const std::string& address, TimePoint now) override { address_exchange->poll(address, now); }
 
   TaskQueue& tasks;
   // Both are null on a station.
@@ -39,6 +41,7 @@ struct GroundService final : RoleService {
 
   std::unique_ptr<Node> node;
   std::optional<GroundOperations> operations;  // nullopt on a station.
+  std::optional<AddressExchange> address_exchange;
 };
 
 }  // namespace
@@ -59,8 +62,11 @@ Result<std::unique_ptr<RoleService>> open_ground_service(const RoleEnvironment& 
   ASSIGN_OR_RETURN(auto node, GroundNode::open(environment.configuration.node, environment.node, stores,
                                                service->observer.get(), TimePoint::clock::now()));
   service->supervisor = &node->get_store_supervisor();
+  GroundDirectory& directory = node->get_directory();
   service->node = std::move(node);
   service->operations.emplace(*service->node, *service->supervisor, environment);
+  service->address_exchange.emplace(environment.node.credentials.get_identity().id, directory,
+                                    service->operations->get_store_access(), environment.node.executor);
   return service;
 }
 

@@ -24,7 +24,7 @@ void relay_usage(PortIndex arrival_port, std::optional<PortIndex> ground_port, c
                  TimePoint now);
 
 /// The same for a ground node, whose station at `arrival_port` may not reach the node that aggregates the usage.
-/// Requests then go to `owner_port`, a station that does. Returns the messages to send, with their ports.
+/// Requests then go to `owner_port`, which leads to it. Returns the messages to send, with their ports.
 std::vector<std::pair<PortIndex, Bytes>> relay_ground_usage(PortIndex arrival_port, std::optional<PortIndex> owner_port,
                                                             std::size_t port_count, ByteView part);
 

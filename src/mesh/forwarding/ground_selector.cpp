@@ -23,9 +23,9 @@ PathState BypassTimer::get_path_state(bool is_blocked, TimePoint now) const {
 
 std::optional<PortIndex> GroundSelector::select_port(GroundAddress address) const {
   std::optional<PortIndex> best_port;
-  std::tuple<bool, int, bool, std::pair<bool, std::uint64_t>> best_score;
+  std::tuple<bool, int, int, std::pair<bool, std::uint64_t>> best_score;
   for (const auto& [port, node] : nodes_) {
-    const std::tuple score(node.path_state != PathState::Blocked, -node.fault_level, node.path_state != PathState::Slow,
+    const std::tuple score(node.path_state != PathState::Blocked, -node.fault_level, -static_cast<int>(node.path_state),
                            score_ground_node(node.id, address));
     if (!best_port || score >= best_score) {
       best_score = score;

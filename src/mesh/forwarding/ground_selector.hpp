@@ -13,8 +13,9 @@ namespace crossflow {
 /// `address` belongs to the candidate ground node with the highest score.
 std::pair<bool, std::uint64_t> score_ground_node(NodeId node, GroundAddress address);
 
-/// A slow path ranks below the others of its fault level. A blocked one carries no data, and ranks below all.
-enum class PathState : std::uint8_t { Working, Slow, Blocked };
+/// Orders the nodes of one fault level. Others bypass a demoted node, and the selector's owner bypasses a slow one. A
+/// blocked path carries no data, and ranks below all fault levels.
+enum class PathState : std::uint8_t { Working, Demoted, Slow, Blocked };
 
 /// Treats a slow ground node as failed for a time that grows while this recurs. Only data shows that it has recovered.
 class BypassTimer {
@@ -50,9 +51,8 @@ class GroundSelector {
   [[nodiscard]] bool is_selectable(PortIndex port) const {
     return has_port(port) && select_port({nodes_.at(port).id, /*is_node_id=*/true}) == port;
   }
-  /// Returns whether `port` has a higher fault level than the selectable nodes.
-  [[nodiscard]] bool is_outranked(PortIndex port) const {
-    return has_port(port) && nodes_.at(port).fault_level > nodes_.at(select_port({}).value_or(port)).fault_level;
+  [[nodiscard]] bool is_slow(PortIndex port) const {
+    return has_port(port) && nodes_.at(port).path_state == PathState::Slow;
   }
 
  private:

@@ -247,4 +247,8 @@ ByteCount Link::get_queued_message_bytes(MessageChannel channel) const {
 
 void Link::close_session(TimePoint now) { state_->close_session(now); }
 
+void Link::withdraw_handoffs(TimePoint now) {
+  if (state_->session) state_->session->withdraw_handoffs(now);
+}
+
 }  // namespace crossflow

@@ -70,6 +70,8 @@ class Link {
 
   /// Ends the session, if any, so that the peer must authenticate again: for example after a revocation.
   void close_session(TimePoint now);
+  /// Passes the unconfirmed batches to LinkObserver::on_batch_returned(), and keeps the session.
+  void withdraw_handoffs(TimePoint now);
 
  private:
   class State;

@@ -35,6 +35,11 @@ class LinkSession final : public Session {
   bool handle_control_packet(ByteView datagram, TimePoint arrival, TimePoint now) override;
   void deliver_received_rows(TimePoint now) override;
   void request_probe() override;
+  void withdraw_handoffs(TimePoint now) override {
+    if (handoff_sender_->get_unconfirmed_symbols() == 0) return;
+    reset_handoffs(handoff_epoch_ + 1, now);
+    update_schedule(now);
+  }
   void poll_transmit(TimePoint now, DatagramSink& sink) override;
   void flush_batches(TimePoint now) override;
 

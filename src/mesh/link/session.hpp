@@ -27,6 +27,7 @@ class Session {
   virtual void deliver_received_rows(TimePoint /*now*/) {}
   /// Checks soon whether the peer still answers.
   virtual void request_probe() {}
+  virtual void withdraw_handoffs(TimePoint /*now*/) {}
   virtual void poll_transmit(TimePoint /*now*/, DatagramSink& /*sink*/) {}
   /// Passes all rows that the session holds to the observer. Call it before destroying the session.
   virtual void flush_batches(TimePoint now) = 0;

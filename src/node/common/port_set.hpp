@@ -28,8 +28,6 @@ class PortSet final : public Egress, public FleetTransport, private LinkObserver
   /// Replaces the contact plan. Sessions stay up, whether or not the new plan lists them.
   void set_contacts(std::vector<PlannedContact> contacts, TimePoint now);
   void close_revoked_sessions(TimePoint now);
-  /// Gives credit to the current session of `port`, although the role of its peer normally sends no data.
-  void grant_credit(PortIndex port) { credit_pool_.open_session(port); }
 
   void handle_datagram(PortIndex port, ByteView datagram, TimePoint arrival, TimePoint now);
   /// Applies the contact plan, and reports arrived symbols and changes of usability. Call it before choosing links.

@@ -1,6 +1,8 @@
 #include "node/ground/ground_directory.hpp"
 
-#include <set>
+#include <fmt/format.h>
+
+#include <utility>
 
 #include "node/common/port_set.hpp"
 #include "node/ground/backhaul.pb.h"
@@ -13,6 +15,8 @@ constexpr Duration kRecordLifetime = 10min;
 /// A station dials the other regions after this long without a session in its own.
 constexpr Duration kRegionTimeout = 3s;
 constexpr std::size_t kMaxRecordCount = 1024;
+/// Outlasts the time for which the peers of a failed node still list it.
+constexpr Duration kDialTimeout = 10s;
 
 }  // namespace
 
@@ -38,18 +42,30 @@ void GroundDirectory::write_records(backhaul::GroundReport& report) const {
   }
 }
 
+void GroundDirectory::add_address(NodeId id, std::string address, TimePoint now) {
+  if (records_.size() < kMaxRecordCount || records_.contains(id)) records_[id] = {std::move(address), "", now};
+}
+
+std::set<NodeId> GroundDirectory::list_connected_nodes() const {
+  std::set<NodeId> nodes;
+  for (const auto& [port, records] : reported_records_) nodes.insert(ports_.get_status(port).peer->id);
+  return nodes;
+}
+
 GroundAddresses GroundDirectory::list_addresses(TimePoint now) {
-  std::set<NodeId> connected_nodes;
+  const std::set<NodeId> connected_nodes = list_connected_nodes();
+  std::set<NodeId> listed_nodes;
   for (const auto& [port, records] : reported_records_) {
-    connected_nodes.insert(ports_.get_status(port).peer->id);
     for (const auto& [id, record] : records) {
+      listed_nodes.insert(id);
       if (records_.size() < kMaxRecordCount || records_.contains(id))
         records_[id] = {record.address, record.region, now};
     }
   }
   // A node without any session cannot tell whether its records are outdated.
   std::erase_if(records_, [&](const auto& entry) {
-    return !connected_nodes.empty() && now > entry.second.report_time + kRecordLifetime;
+    return !connected_nodes.empty() && !connected_nodes.contains(entry.first) &&
+           now > entry.second.report_time + kRecordLifetime;
   });
 
   const bool has_region = ports_.get_identity().role == Role::Station && !settings_.region.empty();
@@ -64,12 +80,27 @@ GroundAddresses GroundDirectory::list_addresses(TimePoint now) {
   if (!has_region || !has_local_session) {
     for (const std::string& seed : settings_.seeds) addresses.try_emplace(seed);
   }
+  const auto previous_start_times = std::exchange(dial_start_times_, {});
+  list_time_ = now;
   for (const auto& [id, record] : records_) {
     if (!is_local(record) && !dials_all_regions) continue;
     std::optional<NodeId>& connected_node = addresses[record.address];
     if (connected_nodes.contains(id)) connected_node = id;
+    if (connected_nodes.contains(id) || !listed_nodes.contains(id)) continue;
+    const auto previous = previous_start_times.find(record.address);
+    dial_start_times_[record.address] = previous == previous_start_times.end() ? now : previous->second;
   }
   return addresses;
+}
+
+void GroundDirectory::add_faults(std::vector<ComponentFault>& faults) const {
+  for (const auto& [address, start_time] : dial_start_times_) {
+    if (list_time_ < start_time + kDialTimeout) continue;
+    faults.push_back({"ground address",
+                      fmt::format("a running ground node does not answer at {:.255}; check its backhaul.advertise, "
+                                  "the name's resolution and the firewalls",
+                                  address)});
+  }
 }
 
 }  // namespace crossflow

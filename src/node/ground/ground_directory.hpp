@@ -2,15 +2,18 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <string>
 
+#include "base/core/component_fault.hpp"
 #include "node/common/node_settings.hpp"
 
 namespace crossflow {
 
 namespace backhaul {
 class GroundReport;
-}
+class StationReport;
+}  // namespace backhaul
 
 class PortSet;
 
@@ -24,8 +27,13 @@ class GroundDirectory {
   void remove_port(PortIndex port) { reported_records_.erase(port); }
   /// Adds the records of this ground node and of those that it has a session with.
   void write_records(backhaul::GroundReport& report) const;
+  /// Adds a ground node that the catalog lists.
+  void add_address(NodeId id, std::string address, TimePoint now);
+  [[nodiscard]] std::set<NodeId> list_connected_nodes() const;
   /// As Node::list_ground_addresses().
   GroundAddresses list_addresses(TimePoint now);
+  /// Reports the addresses that have stayed silent, although another ground node has a session with their node.
+  void add_faults(std::vector<ComponentFault>& faults) const;
 
  private:
   struct Record {
@@ -37,8 +45,10 @@ class GroundDirectory {
   BackhaulSettings settings_;
   const PortSet& ports_;
   std::map<PortIndex, std::map<NodeId, Record>> reported_records_;
-  std::map<NodeId, Record> records_;  ///< Also those that no neighbor lists any more.
-  OptionalTime local_session_time_;   ///< When a station last had a session in its region, or first knew of a node.
+  std::map<NodeId, Record> records_;                   ///< Also those that no neighbor lists any more.
+  std::map<std::string, TimePoint> dial_start_times_;  ///< By address, while a neighbor lists it and it has no session.
+  TimePoint list_time_;
+  OptionalTime local_session_time_;  ///< When a station last had a session in its region, or first knew of a node.
 };
 
 }  // namespace crossflow

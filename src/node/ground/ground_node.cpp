@@ -27,6 +27,8 @@ std::vector<std::string> list_store_names(const GroundStores& stores) {
 
 /// For one port. The source of a dropped request asks again.
 constexpr std::size_t kMaxEarlyRequestCount = 64;
+/// A node counts as store-bound for this long after it has withheld credit, while its neighbors' queues drain.
+constexpr Duration kStoreBoundDuration = 5s;
 
 }  // namespace
 
@@ -64,8 +66,8 @@ GroundNode::GroundNode(const NodeSettings& settings, const NodeEnvironment& envi
 OptionalTime GroundNode::get_wake_time() const {
   const bool is_changing = !membership_.owns_addresses() || membership_.is_leaving();
   OptionalTime wake_time = is_changing ? next_report_time_ : OptionalTime();
-  for (const OptionalTime time : {Node::get_wake_time(), supervisor_.get_wake_time(), relay_.get_wake_time(),
-                                  receiver_.get_wake_time(), peers_.get_wake_time(), key_agent_.get_wake_time()})
+  for (const OptionalTime time : {Node::get_wake_time(), supervisor_.get_wake_time(), receiver_.get_wake_time(),
+                                  peers_.get_wake_time(), key_agent_.get_wake_time()})
     wake_time = get_earliest(wake_time, time);
   return wake_time;
 }
@@ -78,7 +80,6 @@ bool GroundNode::drain_work(TimePoint now) {
 void GroundNode::add_port(const PortSettings& port, TimePoint now) {
   Node::add_port(port, now);
   announced_states_.push_back(StoreState::Working);
-  relay_.add_port();
 }
 
 void GroundNode::set_wall_clock(WallClock wall_clock, TimePoint now) {
@@ -93,15 +94,15 @@ NodeStatistics GroundNode::get_statistics() const {
   supervisor_.add_faults(statistics.faults);
   receiver_.add_faults(statistics.faults);
   key_agent_.add_faults(statistics.faults);
+  peers_.get_directory().add_faults(statistics.faults);
   statistics.received_symbol_hops = received_symbol_hops_;
-  statistics.redirected_symbols = relay_.get_relayed_symbols() + peers_.get_forwarded_symbols();
+  statistics.redirected_symbols = peers_.get_forwarded_symbols();
   return statistics;
 }
 
 void GroundNode::poll_role(TimePoint now) {
   supervisor_.poll(now, wall_clock_.to_wall_time(now));
   admit_early_inputs(now);
-  for (RelayedBatch& entry : relay_.poll(now)) decode_batch(std::move(entry), now);
   for (RelayedBatch& entry : peers_.poll(now)) on_batch(std::move(entry), now);
   receiver_.set_isolated(is_isolated(get_ports()));
   receiver_.poll(now);
@@ -114,7 +115,10 @@ void GroundNode::poll_role(TimePoint now) {
   }
   announce_store_state(now);
   announce_write_load(now);
-  if (receiver_.is_backlogged()) return;
+  if (receiver_.is_backlogged()) {
+    store_bound_end_time_ = now + kStoreBoundDuration;
+    return;
+  }
   for (const WithheldCredit& credit : withheld_credits_)
     get_ports().release_credit(credit.source, credit.symbol_count, now);
   withheld_credits_.clear();
@@ -156,13 +160,11 @@ void GroundNode::report_state(StoreState store_state, TimePoint now) {
   GroundState report{.store_state = store_state,
                      .has_usable_store = now < store_loss_time_.value_or(now) + kMinStoreLossDuration,
                      .is_established = membership_.is_established(now),
-                     .is_leaving = membership_.is_leaving()};
+                     .is_leaving = membership_.is_leaving(),
+                     .is_store_bound = now < store_bound_end_time_};
   // The peers must take over from a node whose stations would withdraw.
   if (!report.has_usable_store) report.store_state = StoreState::Closed;
-  for (PortIndex port = 0; port < get_ports().size(); ++port) {
-    for (const TerminalId terminal : relay_.get_detected_terminals(port)) report.detected_terminals.insert(terminal);
-  }
-  peers_.report_state(std::move(report), now);
+  peers_.report_state(report, now);
   const ReceiverCounters& counters = receiver_.get_counters();
   const bool has_new_data =
       std::exchange(reported_symbol_count_, counters.received_symbols) < counters.received_symbols;
@@ -193,7 +195,6 @@ void GroundNode::announce_write_load(TimePoint now) {
 }
 
 void GroundNode::on_session_change(PortIndex port, const NodeIdentity* peer, TimePoint now) {
-  relay_.remove_station(port);
   peers_.remove_port(port);
   Node::on_session_change(port, peer, now);
   announced_states_[port] = StoreState::Working;
@@ -227,7 +228,7 @@ void GroundNode::handle_routed_message(RoutedMessage message, TimePoint now) {
 bool GroundNode::handle_backhaul_message(PortIndex port, ByteView message, TimePoint /*now*/) {
   const Result<backhaul::Message> parsed = parse_protobuf<backhaul::Message>(message);
   if (parsed && parsed->has_station_report()) {
-    relay_.handle_report(port, parsed->station_report());
+    peers_.handle_report(port, parsed->station_report());
   } else if (parsed && parsed->has_ground_report() && has_ground_peer(port)) {
     peers_.handle_report(port, parsed->ground_report());
   } else {
@@ -238,14 +239,9 @@ bool GroundNode::handle_backhaul_message(PortIndex port, ByteView message, TimeP
 
 void GroundNode::route_tunnel_request(RoutedMessage request, TimePoint now) {
   const TerminalId terminal = make_terminal_id(request.route.source, *request.tunnel_port);
-  bool is_sent = false;
-  for (PortIndex port = 0; port < get_ports().size(); ++port) {
-    if (!relay_.get_detected_terminals(port).contains(terminal)) continue;
+  const bool is_from_station = !has_ground_peer(request.route.arrival_ports.back());
+  for (const PortIndex port : peers_.find_terminal(terminal, /*includes_peers=*/is_from_station))
     send_routed_message(port, request, now);
-    is_sent = true;
-  }
-  if (is_sent || has_ground_peer(request.route.arrival_ports.back())) return;
-  if (const std::optional<PortIndex> port = peers_.find_terminal(terminal)) send_routed_message(port, request, now);
 }
 
 void GroundNode::on_message(PortIndex port, MessageChannel channel, ByteView message, TimePoint now) {
@@ -264,8 +260,6 @@ void GroundNode::on_batch(RelayedBatch entry, TimePoint now) {
     const PortIndex port = entry.credit_source->port;
     if (early_inputs_.contains(port)) return early_inputs_[port].batches.push_back(std::move(entry));
     if (has_ground_peer(port)) return decode_batch(std::move(entry), now);
-    if (const std::optional<NodeId> owner = find_unlinked_owner(port, address))
-      return relay_.enqueue_batch(*owner, std::move(entry));
   }
   const std::optional<PortIndex> owner_port = peers_.find_owner(address);
   owner_port ? peers_.enqueue_batch(*owner_port, std::move(entry)) : decode_batch(std::move(entry), now);
@@ -276,15 +270,8 @@ bool GroundNode::has_ground_peer(PortIndex port) const {
   return peer && peer->role == Role::Ground;
 }
 
-std::optional<NodeId> GroundNode::find_unlinked_owner(PortIndex arrival_port, GroundAddress address) const {
-  const std::optional<NodeId> owner = relay_.find_missed_owner(arrival_port, address);
-  return owner && !peers_.has_peer(*owner) ? owner : std::nullopt;
-}
-
 std::optional<PortIndex> GroundNode::find_next_port(PortIndex arrival_port, GroundAddress address) const {
-  if (has_ground_peer(arrival_port)) return std::nullopt;
-  const std::optional<NodeId> owner = find_unlinked_owner(arrival_port, address);
-  return owner ? relay_.find_station(*owner) : peers_.find_owner(address);
+  return has_ground_peer(arrival_port) ? std::nullopt : peers_.find_owner(address);
 }
 
 void GroundNode::decode_batch(RelayedBatch entry, TimePoint now) {

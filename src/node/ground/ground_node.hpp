@@ -6,7 +6,6 @@
 #include "mesh/forwarding/routed_message.hpp"
 #include "node/common/node.hpp"
 #include "node/ground/ground_peers.hpp"
-#include "node/ground/ground_relay.hpp"
 #include "node/ground/membership.hpp"
 #include "node/ground/store_supervisor.hpp"
 #include "node/ground/stream_key_agent.hpp"
@@ -27,6 +26,7 @@ class GroundNode final : public Node {
   GroundAddresses list_ground_addresses(TimePoint now) override { return peers_.get_directory().list_addresses(now); }
   bool drain_work(TimePoint now) override;
   [[nodiscard]] NodeStatistics get_statistics() const override;
+  [[nodiscard]] GroundDirectory& get_directory() { return peers_.get_directory(); }
   [[nodiscard]] StoreSupervisor& get_store_supervisor() { return supervisor_; }
 
  private:
@@ -58,8 +58,6 @@ class GroundNode final : public Node {
   void report_state(StoreState store_state, TimePoint now);
   void announce_write_load(TimePoint now);
   [[nodiscard]] bool has_ground_peer(PortIndex port) const;
-  /// Returns the owner if only a station leads to it.
-  [[nodiscard]] std::optional<NodeId> find_unlinked_owner(PortIndex arrival_port, GroundAddress address) const;
   /// Returns the port toward the owner, or nullopt if this node must handle the message.
   [[nodiscard]] std::optional<PortIndex> find_next_port(PortIndex arrival_port, GroundAddress address) const;
 
@@ -73,11 +71,11 @@ class GroundNode final : public Node {
   WallClock wall_clock_;
   TimePoint next_write_load_time_;
   std::uint64_t received_symbol_hops_ = 0;
-  GroundRelay relay_{get_id(), get_ports()};
   GroundPeers peers_;
   Membership membership_;
   std::uint64_t reported_symbol_count_ = 0;  ///< Of the received ones, at the last report.
   TimePoint next_report_time_;
+  TimePoint store_bound_end_time_ = TimePoint::min();
   OptionalTime store_loss_time_;  ///< Since when no store has been usable.
 };
 

@@ -16,6 +16,8 @@ constexpr PortIndex kOwnPort = std::numeric_limits<PortIndex>::max();
 /// Stations send no detours for a peer whose batches wait this long, and this node bypasses it after the second time.
 constexpr Duration kMaxDetourQueueTime = 100ms;
 constexpr Duration kMaxQueueTime = 2s;
+/// Replaces kMaxQueueTime for a peer that a station bypasses.
+constexpr Duration kMaxConfirmingQueueTime = 500ms;
 
 Duration get_queue_time(const RelayQueue& queue, TimePoint now) {
   return queue.empty() ? Duration() : now - queue.front().arrival_time;
@@ -35,12 +37,39 @@ void GroundPeers::handle_report(PortIndex port, const backhaul::GroundReport& re
   directory_.handle_report(port, report);
   const auto [position, is_new] = peers_.try_emplace(port, Peer{id});
   if (is_new) selector_.add_ground_node(port, id);
-  position->second.state = {static_cast<StoreState>(std::min<std::uint32_t>(report.store_state(), UINT8_MAX)),
-                            !report.has_no_store(),
-                            {report.detected_terminals().begin(), report.detected_terminals().end()},
-                            report.is_established(),
-                            report.is_leaving()};
-  selector_.set_fault_level(port, static_cast<int>(position->second.state.store_state));
+  Peer& peer = position->second;
+  peer.state = {static_cast<StoreState>(std::min<std::uint32_t>(report.store_state(), UINT8_MAX)),
+                !report.has_no_store(), report.is_established(), report.is_leaving(), report.is_store_bound()};
+  peer.observations = {{report.detected_terminals().begin(), report.detected_terminals().end()},
+                       {report.bypassed_nodes().begin(), report.bypassed_nodes().end()}};
+  peer.is_demoted = report.is_demoted();
+  selector_.set_fault_level(port, static_cast<int>(peer.state.store_state));
+  update_demotions();
+}
+
+void GroundPeers::handle_report(PortIndex port, const backhaul::StationReport& report) {
+  stations_[port] = {{report.detected_terminals().begin(), report.detected_terminals().end()},
+                     {report.bypassed_nodes().begin(), report.bypassed_nodes().end()}};
+  update_demotions();
+}
+
+// Peers alone demote no node, because a slow link between two regions would make each demote the other.
+void GroundPeers::update_demotions() {
+  station_bypass_counts_.clear();
+  for (const auto& [port, station] : stations_) {
+    for (const NodeId node : station.bypassed_nodes) ++station_bypass_counts_[node];
+  }
+  demoted_nodes_.clear();
+  for (const auto& [node, station_count] : station_bypass_counts_) {
+    const auto confirms_bypass = [this, id = node](const auto& entry) {
+      return entry.second.observations.bypassed_nodes.contains(id) ||
+             (entry.second.id == id && selector_.is_slow(entry.first));
+    };
+    if (station_count >= std::min<std::size_t>(2, stations_.size()) || std::ranges::any_of(peers_, confirms_bypass))
+      demoted_nodes_.insert(node);
+  }
+  const bool is_demoted = demoted_nodes_.contains(ports_.get_identity().id);
+  selector_.set_path_state(kOwnPort, is_demoted ? PathState::Demoted : PathState::Working);
 }
 
 void GroundPeers::remove_port(PortIndex port) {
@@ -49,15 +78,13 @@ void GroundPeers::remove_port(PortIndex port) {
   selector_.remove_port(port);
   auto entry = peers_.extract(port);
   while (entry && !entry.mapped().queue.empty()) orphaned_batches_.push_back(entry.mapped().queue.pop());
+  stations_.erase(port);
+  update_demotions();
 }
 
 std::optional<PortIndex> GroundPeers::find_owner(GroundAddress address) const {
   const std::optional<PortIndex> port = selector_.select_port(address);
   return port == kOwnPort ? std::nullopt : port;
-}
-
-bool GroundPeers::has_peer(NodeId node) const {
-  return std::ranges::any_of(peers_, [&](const auto& entry) { return entry.second.id == node; });
 }
 
 bool GroundPeers::has_established_peer() const {
@@ -70,22 +97,35 @@ bool GroundPeers::has_successor() const {
   });
 }
 
-std::optional<PortIndex> GroundPeers::find_terminal(TerminalId terminal) const {
-  for (const auto& [port, peer] : peers_) {
-    if (peer.state.detected_terminals.contains(terminal)) return port;
+std::vector<PortIndex> GroundPeers::find_terminal(TerminalId terminal, bool includes_peers) const {
+  std::vector<PortIndex> ports;
+  for (const auto& [port, station] : stations_) {
+    if (station.detected_terminals.contains(terminal)) ports.push_back(port);
   }
-  return std::nullopt;
+  for (const auto& [port, peer] : peers_) {
+    if (includes_peers && ports.empty() && peer.observations.detected_terminals.contains(terminal)) return {port};
+  }
+  return ports;
 }
 
 std::vector<RelayedBatch> GroundPeers::poll(TimePoint now) {
   wake_time_.reset();
   std::vector<RelayedBatch> batches = std::exchange(orphaned_batches_, {});
   for (auto& [port, peer] : peers_) {
-    forwarded_symbols_ += send_queued_batches(peer.queue, ports_, port, now, wake_time_);
-    if (get_queue_time(peer.queue, now) > kMaxQueueTime) peer.bypass.start_bypass(now);
-    selector_.set_path_state(port, peer.bypass.get_path_state(ports_.get_status(port).is_mtu_black_hole, now));
-    if (peer.queue.empty() || selector_.is_selectable(port)) continue;
-    while (!peer.queue.empty()) batches.push_back(peer.queue.pop());
+    // Only a station can tell whether a node that waits for its store is slower than the others.
+    const Duration queue_time = get_queue_time(peer.queue, now);
+    if (station_bypass_counts_.contains(peer.id) ? queue_time > kMaxConfirmingQueueTime
+                                                 : queue_time > kMaxQueueTime && !peer.state.is_store_bound)
+      peer.bypass.start_bypass(now);
+    PathState state = peer.bypass.get_path_state(ports_.get_status(port).is_mtu_black_hole, now);
+    if (peer.is_demoted || demoted_nodes_.contains(peer.id)) state = std::max(state, PathState::Demoted);
+    if (selector_.set_path_state(port, state)) update_demotions();
+    if (peer.queue.empty()) continue;
+    if (selector_.is_selectable(port)) {
+      forwarded_symbols_ += send_queued_batches(peer.queue, ports_, port, now, wake_time_);
+    } else {
+      while (!peer.queue.empty()) batches.push_back(peer.queue.pop());
+    }
   }
   // They wait anew, so that the next owner is not bypassed for the time that this one has cost.
   for (RelayedBatch& entry : batches) entry.arrival_time = now;
@@ -99,16 +139,22 @@ void GroundPeers::report_state(GroundState state, TimePoint now) {
   backhaul::GroundReport& peer_report = *peer_message.mutable_ground_report();
   directory_.write_records(peer_report);
   peer_report.set_is_leaving(state.is_leaving);
+  peer_report.set_is_store_bound(state.is_store_bound);
   backhaul::Message station_message = peer_message;
   peer_report.set_is_established(state.is_established);
   peer_report.set_store_state(static_cast<std::uint32_t>(state.store_state));
   peer_report.set_has_no_store(!state.has_usable_store);
-  peer_report.mutable_detected_terminals()->Add(state.detected_terminals.begin(), state.detected_terminals.end());
+  peer_report.set_is_demoted(demoted_nodes_.contains(ports_.get_identity().id));
+  std::set<TerminalId> terminals;
+  for (const auto& [port, station] : stations_)
+    terminals.insert(station.detected_terminals.begin(), station.detected_terminals.end());
+  peer_report.mutable_detected_terminals()->Add(terminals.begin(), terminals.end());
 
   backhaul::GroundReport& station_report = *station_message.mutable_ground_report();
   for (const auto& [port, peer] : peers_) {
     state.has_usable_store |= peer.state.has_usable_store;
     station_report.add_peers(peer.id);
+    if (selector_.is_slow(port)) peer_report.add_bypassed_nodes(peer.id);
     if (!selector_.is_selectable(port) || !ports_.get_status(port).is_usable ||
         get_queue_time(peer.queue, now) > kMaxDetourQueueTime)
       station_report.add_congested_peers(peer.id);

@@ -34,6 +34,9 @@ constexpr double kMaxRecoverySeconds = 30;
 /// The time constant of "recently".
 constexpr double kHistorySeconds = 30;
 constexpr double kFaultSeconds = 4;
+/// A node with slow writes gets no new streams, so a backlog of this size that lasts this long drains slowly.
+constexpr std::uint64_t kMinSlowBacklogBytes = 16 << 20;
+constexpr double kSlowBacklogSeconds = 8;
 
 /// Returns the lower median, or nullopt without values.
 template <typename Value>
@@ -63,6 +66,7 @@ void GroundWeights::update_weights(std::span<const Sample> samples, const std::s
     node.sample_time = now;
     node.expiry_time = now + kGroundWeightLifetime;
     node.delay = sample.delay;
+    node.is_store_bound = sample.is_store_bound;
     if (sample.has_progress) node.progress_time = now;
   }
   for (const NodeId id : other_nodes) nodes_[id].expiry_time = now + kGroundWeightLifetime;
@@ -72,12 +76,15 @@ void GroundWeights::update_weights(std::span<const Sample> samples, const std::s
   }
   for (auto& [id, node] : nodes_) {
     compare_delays(node, now);
-    const bool is_writing_slowly = has_slow_writes(node);
-    const bool is_slow = node.has_long_delay || is_writing_slowly;
+    node.has_slow_writes = compare_writes(node);
+    const bool has_backlog = node.has_slow_writes && node.write_load.backlog_bytes > kMinSlowBacklogBytes;
+    node.slow_backlog_seconds =
+        has_backlog && node.sample_time == now ? node.slow_backlog_seconds + elapsed_seconds : 0;
+    const bool is_slow = node.has_long_delay || node.has_slow_writes;
     const double retention = std::exp(-elapsed_seconds / kHistorySeconds);
     node.slow_seconds = retention * node.slow_seconds + (is_slow ? elapsed_seconds : 0);
     node.confirmed_seconds =
-        retention * node.confirmed_seconds + (node.is_outrun || is_writing_slowly ? elapsed_seconds : 0);
+        retention * node.confirmed_seconds + (node.is_outrun || node.has_slow_writes ? elapsed_seconds : 0);
     if (node.sample_time != now) {
       node.weight = kMinWeight;
     } else if (is_slow) {
@@ -106,11 +113,11 @@ void GroundWeights::compare_delays(GroundNodeState& node, TimePoint now) const {
     return median && node.delay > kToleratedDelay + kOutlierRatio * *median;
   };
   node.has_long_delay = is_outlier(compute_median(std::move(delays)));
-  node.is_outrun = node.has_long_delay && is_outlier(compute_median(std::move(busy_delays)));
+  node.is_outrun = node.has_long_delay && !node.is_store_bound && is_outlier(compute_median(std::move(busy_delays)));
 }
 
 // A slow store is slow for every node, and a slow node is slow with most stores.
-bool GroundWeights::has_slow_writes(const GroundNodeState& node) const {
+bool GroundWeights::compare_writes(const GroundNodeState& node) const {
   const bool is_behind = node.write_load.backlog_bytes > kToleratedBacklogBytes;
   const auto exceeds_tolerance = [](const auto& entry) { return entry.second > kToleratedLatency; };
   if (!is_behind && std::ranges::none_of(node.write_load.latencies, exceeds_tolerance)) return false;
@@ -127,6 +134,8 @@ bool GroundWeights::has_slow_writes(const GroundNodeState& node) const {
     if (const std::optional<Duration> median = compute_median(std::move(latencies)))
       is_slow_by_class[plain_class] |= latency > ratio * std::max(*median, kMinComparedLatency);
   }
+  // The verdict outlasts the work of the other nodes.
+  if (is_slow_by_class.empty()) return node.has_slow_writes;
   const auto is_slow = [](const auto& entry) { return entry.second; };
   return 2 * std::ranges::count_if(is_slow_by_class, is_slow) > std::ssize(is_slow_by_class);
 }
@@ -152,6 +161,14 @@ bool GroundWeights::has_long_delay(NodeId node) const {
 }
 
 bool GroundWeights::is_outrun(NodeId node) const { return nodes_.contains(node) && nodes_.at(node).is_outrun; }
+
+bool GroundWeights::has_slow_writes(NodeId node) const {
+  return nodes_.contains(node) && nodes_.at(node).has_slow_writes;
+}
+
+bool GroundWeights::has_slow_backlog(NodeId node) const {
+  return nodes_.contains(node) && nodes_.at(node).slow_backlog_seconds > kSlowBacklogSeconds;
+}
 
 void GroundWeights::add_faults(std::vector<ComponentFault>& faults) const {
   for (const auto& [id, node] : nodes_) {

@@ -28,8 +28,9 @@ class GroundWeights {
   /// A ground node that the station selects.
   struct Sample {
     const NodeIdentity& identity;
-    Duration delay{};           ///< From a batch's arrival at the station until the node returns its credit.
-    bool has_progress = false;  ///< It has returned credit since the previous sample.
+    Duration delay{};             ///< From a batch's arrival at the station until the node returns its credit.
+    bool has_progress = false;    ///< It has returned credit since the previous sample.
+    bool is_store_bound = false;  ///< It has stated that it withholds credit for a store, which explains any delay.
   };
 
   void set_write_load(NodeId node, WriteLoad load, TimePoint now);
@@ -41,6 +42,10 @@ class GroundWeights {
   [[nodiscard]] bool has_long_delay(NodeId node) const;
   /// As has_long_delay(), but only the nodes that carry data count. They show that the cause is not the station's.
   [[nodiscard]] bool is_outrun(NodeId node) const;
+  /// True if the writes of `node` are far slower than those of the others to the same stores.
+  [[nodiscard]] bool has_slow_writes(NodeId node) const;
+  /// True if several segments have waited for the slow writes of `node` for longer than sending them again would take.
+  [[nodiscard]] bool has_slow_backlog(NodeId node) const;
   /// Returns the percentage of its addresses that each node should get. It is empty unless one was recently below 100.
   [[nodiscard]] const std::map<NodeId, std::uint32_t>& get_percentages() const { return percentages_; }
   void add_faults(std::vector<ComponentFault>& faults) const;
@@ -57,6 +62,9 @@ class GroundWeights {
     TimePoint write_load_time;
     bool has_long_delay = false;
     bool is_outrun = false;
+    bool is_store_bound = false;
+    bool has_slow_writes = false;
+    double slow_backlog_seconds = 0;
     /// Decaying sums of the time with any verdict, and with one that a busy node has confirmed.
     double slow_seconds = 0;
     double confirmed_seconds = 0;
@@ -64,7 +72,7 @@ class GroundWeights {
   };
 
   void compare_delays(GroundNodeState& node, TimePoint now) const;
-  [[nodiscard]] bool has_slow_writes(const GroundNodeState& node) const;
+  [[nodiscard]] bool compare_writes(const GroundNodeState& node) const;
   void update_percentages(TimePoint now);
 
   std::map<NodeId, GroundNodeState> nodes_;

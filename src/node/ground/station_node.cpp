@@ -20,7 +20,9 @@ StationNode::StationNode(const NodeSettings& settings, const NodeEnvironment& en
       forwarder_(settings.ports.size(), settings.symbol_format.get_symbol_bytes(), settings.poll_interval, get_ports(),
                  selector_),
       reporter_(get_id(), get_ports(), selector_),
-      relay_buffer_bytes_(settings.relay_buffer_bytes),
+      port_settings_(settings.ports),
+      symbol_format_(settings.symbol_format),
+      relay_buffer_symbols_(settings.relay_buffer_bytes / settings.symbol_format.get_symbol_bytes()),
       directory_(settings.backhaul, get_ports()) {}
 
 OptionalTime StationNode::get_wake_time() const {
@@ -32,11 +34,13 @@ void StationNode::add_port(const PortSettings& port, TimePoint now) {
   get_controller().add_port();
   forwarder_.add_port();
   reporter_.add_port();
+  port_settings_.push_back(port);
 }
 
 NodeStatistics StationNode::get_statistics() const {
   NodeStatistics statistics = MeshNode::get_statistics();
   weights_.add_faults(statistics.faults);
+  directory_.add_faults(statistics.faults);
   return statistics;
 }
 
@@ -74,19 +78,31 @@ void StationNode::update_weights(TimePoint now) {
     for (const auto& [peer, takes_detours] : backhaul.peers) indirect_nodes.insert(peer);
     // A distant node is not slow, although a lost packet needs a second round trip.
     if (selector_.is_selectable(port) && !backhaul.is_leaving)
-      samples.push_back({*status.peer, std::max(0ns, backhaul.delay - 2 * status.round_trip), has_progress});
+      samples.push_back(
+          {*status.peer, std::max(0ns, backhaul.delay - 2 * status.round_trip), has_progress, backhaul.is_store_bound});
   }
   weights_.update_weights(samples, indirect_nodes, now);
+  update_path_sum(now);
   for (auto& [port, backhaul] : backhauls_) {
     const LinkStatus& status = get_ports().get_status(port);
     const std::size_t withheld_symbols = subtract_saturating(status.outstanding_symbols, status.unconfirmed_symbols);
     const bool withholds_credit = withheld_symbols > status.unconfirmed_symbols + status.credit_symbols;
     backhaul.is_lagging = weights_.is_outrun(status.peer->id) ||
                           ((withholds_credit || status.has_own_queue) && weights_.has_long_delay(status.peer->id));
+    backhaul.has_slow_backlog = weights_.has_slow_backlog(status.peer->id);
     // A detour crosses the ground's network twice, and gains nothing if the node itself is slow.
     const bool has_slow_path = weights_.has_long_delay(status.peer->id) && !withholds_credit;
     forwarder_.set_detour_ports(port, has_slow_path ? list_detour_ports(status.peer->id) : std::vector<PortIndex>());
   }
+}
+
+void StationNode::update_path_sum(TimePoint now) {
+  ByteCount unconfirmed_bytes = 0;
+  for (const auto& [port, backhaul] : backhauls_)
+    unconfirmed_bytes += get_ports().get_status(port).unconfirmed_symbols * symbol_format_.get_symbol_bytes();
+  delivered_bytes_ = std::max(delivered_bytes_, subtract_saturating(forwarder_.get_sent_bytes(), unconfirmed_bytes));
+  if (path_sum_.update_estimate(measure_paths(), delivered_bytes_, forwarder_.count_queued_bytes(), now))
+    get_controller().handle_input_change(now);
 }
 
 std::vector<PortIndex> StationNode::list_detour_ports(NodeId owner) const {
@@ -118,15 +134,36 @@ void StationNode::send_weights(const ReturnRoute& route, TimePoint now) {
 }
 
 // Steering moves no stream that has started, and older satellites do not steer. As a last resort, the station treats a
-// lagging node as failed, although its incomplete segments must then be sent again.
-void StationNode::update_path_states(TimePoint now) {
+// slow node as failed, although the segments that it has not stored must then be sent again.
+bool StationNode::needs_bypass(PortIndex port, const Backhaul& backhaul) const {
   constexpr Duration kMaxDelay = 4s;
+  // Applies if another ground node's path to this one is congested too, so that detours cannot help.
+  constexpr Duration kMaxConfirmedDelay = 1500ms;
+  if (backhaul.has_slow_backlog) return true;
+  if (!backhaul.is_lagging) return false;
+  const NodeId node = get_ports().get_status(port).peer->id;
+  // Another node would wait for the same store.
+  if (backhaul.is_store_bound && !weights_.has_slow_writes(node)) return false;
+  const auto reports_congestion = [&](const auto& entry) {
+    const auto peer = entry.second.peers.find(node);
+    return peer != entry.second.peers.end() && !peer->second;
+  };
+  // The symbols in flight occupy the buffer too, and the other links stop when its send memory is used up.
+  const std::size_t held_symbols =
+      forwarder_.get_queued_symbols(port) + get_ports().get_status(port).unconfirmed_symbols;
+  return backhaul.delay > kMaxDelay || held_symbols > relay_buffer_symbols_ / 2 ||
+         (backhaul.delay > kMaxConfirmedDelay && std::ranges::any_of(backhauls_, reports_congestion));
+}
+
+void StationNode::update_path_states(TimePoint now) {
   for (auto& [port, backhaul] : backhauls_) {
-    if (backhaul.is_lagging &&
-        (backhaul.delay > kMaxDelay || forwarder_.get_queued_bytes(port) > relay_buffer_bytes_ / 2))
-      backhaul.bypass.start_bypass(now);
-    const PathState state = backhaul.bypass.get_path_state(get_ports().get_status(port).is_mtu_black_hole, now);
+    BypassTimer& bypass = bypass_timers_[get_ports().get_status(port).peer->id];
+    if (needs_bypass(port, backhaul)) bypass.start_bypass(now);
+    const PathState state = bypass.get_path_state(get_ports().get_status(port).is_mtu_black_hole, now);
     if (!selector_.set_path_state(port, state)) continue;
+    // They would occupy the send memory of all links until the node has read them.
+    if (!selector_.is_selectable(port)) get_ports().get_link(port).withdraw_handoffs(now);
+    reporter_.request_report();  // Until it arrives, the other nodes pass the batches back to the bypassed one.
     forwarder_.reassign_batches();
     get_controller().handle_input_change(now);
   }
@@ -149,9 +186,7 @@ void StationNode::handle_routed_message(RoutedMessage message, TimePoint now) {
 bool StationNode::handle_backhaul_message(PortIndex port, ByteView message, TimePoint now) {
   const Result<backhaul::Message> parsed = parse_protobuf<backhaul::Message>(message);
   if (!parsed || !selector_.has_port(port)) return false;
-  if (parsed->has_credit_request()) {
-    get_ports().grant_credit(port);
-  } else if (parsed->has_write_load()) {
+  if (parsed->has_write_load()) {
     const backhaul::WriteLoad& report = parsed->write_load();
     WriteLoad load{.backlog_bytes = report.backlog_bytes()};
     for (int index = 0; index < std::min(report.write_classes_size(), report.latencies_ms_size()); ++index)
@@ -162,6 +197,7 @@ bool StationNode::handle_backhaul_message(PortIndex port, ByteView message, Time
     Backhaul& backhaul = backhauls_.at(port);
     directory_.handle_report(port, report);
     backhaul.is_leaving = report.is_leaving();
+    backhaul.is_store_bound = report.is_store_bound();
     backhaul.peers.clear();
     for (const NodeId peer : report.congested_peers()) backhaul.peers.emplace(peer, false);
     for (const NodeId peer : report.peers()) backhaul.peers.emplace(peer, true);
@@ -209,14 +245,20 @@ void StationNode::on_message(PortIndex port, MessageChannel channel, ByteView me
 
 void StationNode::on_batch(RelayedBatch entry, TimePoint /*now*/) { forwarder_.enqueue_batch(std::move(entry)); }
 
-Rate StationNode::get_backhaul_capacity() const {
-  Rate capacity;  // The ground nodes share one backhaul, so their capacities do not add.
-  for (PortIndex port = 0; port < get_ports().size(); ++port) {
+PathSumEstimator::Paths StationNode::measure_paths() const {
+  PathSumEstimator::Paths paths;
+  Rate configured_rate;
+  for (const auto& [port, backhaul] : backhauls_) {
     const LinkStatus& status = get_ports().get_status(port);
-    if (status.peer && status.peer->role == Role::Ground && !status.is_mtu_black_hole)
-      capacity = std::max(capacity, status.capacity);
+    if (status.is_mtu_black_hole) continue;
+    paths.max_rate = std::max(paths.max_rate, status.capacity);
+    paths.total_rate += status.capacity;
+    configured_rate = std::max(configured_rate, port_settings_[port].send_rate);
   }
-  return capacity;
+  const double payload_ratio =
+      static_cast<double>(symbol_format_.get_symbol_bytes()) / static_cast<double>(symbol_format_.get_datagram_bytes());
+  paths.total_rate = std::min(paths.total_rate, configured_rate * payload_ratio);
+  return paths;
 }
 
 }  // namespace crossflow

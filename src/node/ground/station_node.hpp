@@ -7,6 +7,7 @@
 #include "node/ground/delay_meter.hpp"
 #include "node/ground/ground_directory.hpp"
 #include "node/ground/ground_weights.hpp"
+#include "node/ground/path_sum_estimator.hpp"
 #include "node/ground/station_reporter.hpp"
 
 namespace crossflow {
@@ -28,10 +29,11 @@ class StationNode final : public MeshNode {
     Duration delay{};
     std::uint64_t released_symbols = 0;
     bool is_lagging = false;  ///< The ground node or its path holds up its queue, and not the station's uplink.
-    BypassTimer bypass;
+    bool has_slow_backlog = false;
     // From the ground node's report.
     bool has_no_store = false;
     bool is_leaving = false;
+    bool is_store_bound = false;
     std::map<NodeId, bool> peers;  ///< True if it takes detours for that peer.
   };
 
@@ -46,20 +48,28 @@ class StationNode final : public MeshNode {
   void on_batch(RelayedBatch entry, TimePoint now) override;
   Rate get_ground_capacity() override { return meter_.get_capacity(get_backhaul_capacity()); }
   [[nodiscard]] std::optional<PortIndex> select_ground_port() const override { return selector_.select_port({}); }
-  [[nodiscard]] Rate get_backhaul_capacity() const;
+  [[nodiscard]] PathSumEstimator::Paths measure_paths() const;
+  [[nodiscard]] Rate get_backhaul_capacity() const { return path_sum_.get_capacity(measure_paths()); }
   [[nodiscard]] bool has_no_store() const override;
+  [[nodiscard]] bool needs_bypass(PortIndex port, const Backhaul& backhaul) const;
   void update_path_states(TimePoint now);
   [[nodiscard]] std::vector<PortIndex> list_detour_ports(NodeId owner) const;
+  void update_path_sum(TimePoint now);
   void update_weights(TimePoint now);
   void send_weights(const ReturnRoute& route, TimePoint now);
 
   GroundSelector selector_;
   std::map<PortIndex, Backhaul> backhauls_;
+  std::map<NodeId, BypassTimer> bypass_timers_;  ///< They outlast a session, which a slow node often loses.
   StationForwarder forwarder_;
   StationReporter reporter_;
   std::uint32_t tunnel_request_count_ = 0;
   BackhaulMeter meter_;
-  ByteCount relay_buffer_bytes_;
+  PathSumEstimator path_sum_;
+  ByteCount delivered_bytes_ = 0;
+  std::vector<PortSettings> port_settings_;
+  SymbolFormat symbol_format_;
+  std::size_t relay_buffer_symbols_;
   GroundDirectory directory_;
   GroundWeights weights_;
   TimePoint next_weight_update_time_;

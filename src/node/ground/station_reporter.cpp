@@ -14,16 +14,14 @@ void StationReporter::poll(TimePoint now) {
 
   backhaul::Message message;
   backhaul::StationReport& report = *message.mutable_station_report();
+  std::size_t selected_count = 0;
   for (PortIndex port = 0; port < ports_.size(); ++port) {
     if (const auto terminal = ports_.get_detected_terminal(port, now)) report.add_detected_terminals(*terminal);
     const LinkStatus& status = ports_.get_status(port);
-    if (selector_.is_selectable(port) && !status.is_silent) {
-      report.add_ground_nodes(status.peer->id);
-    } else if (selector_.has_port(port) && !selector_.is_outranked(port)) {
-      report.add_bypassed_ground_nodes(status.peer->id);
-    }
+    if (selector_.is_selectable(port) && !status.is_silent) ++selected_count;
+    if (selector_.is_slow(port)) report.add_bypassed_nodes(status.peer->id);
   }
-  ground_node_count_ = static_cast<std::size_t>(std::max(1, report.ground_nodes_size()));
+  ground_node_count_ = std::max<std::size_t>(1, selected_count);
   const Bytes encoded = encode_protobuf(message);
   for (PortIndex port = 0; port < ports_.size(); ++port) {
     if (selector_.has_port(port) && sent_reports_[port] != encoded &&

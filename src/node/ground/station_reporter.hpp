@@ -1,4 +1,4 @@
-// Keeps a station's ground nodes informed of what the station reaches.
+// Keeps a station's ground nodes informed of the terminals that it detects and the nodes that it bypasses.
 #pragma once
 
 #include <vector>
@@ -16,6 +16,8 @@ class StationReporter {
   void add_port() { sent_reports_.emplace_back(); }
   /// Call it when a session starts or ends. Calls no link.
   void handle_session_change(PortIndex port) { sent_reports_[port].clear(); }
+  /// Makes the next poll() report without a delay.
+  void request_report() { next_report_time_ = TimePoint::min(); }
   /// Sends the report to each ground node that lacks it. Needs no timer, because keepalives poll the node.
   void poll(TimePoint now);
 

@@ -1,5 +1,8 @@
 #include "testbed/emulated_network/emulated_network.hpp"
 
+#include <linux/sock_diag.h>
+#include <sys/socket.h>
+
 #include <boost/endian/arithmetic.hpp>
 
 #include "base/core/prefetch.hpp"
@@ -72,7 +75,11 @@ DatagramSink& EmulatedNetwork::get_sink(WallTime now) {
 }
 
 DriverCounters EmulatedNetwork::get_driver_counters() const {
-  return {{"link_down_bytes", counters_.link_down_bytes},
+  std::array<std::uint32_t, SK_MEMINFO_VARS> socket_memory{};
+  socklen_t size = sizeof(socket_memory);
+  getsockopt(socket_->get_descriptor(), SOL_SOCKET, SO_MEMINFO, socket_memory.data(), &size);
+  return {{"socket_dropped_datagrams", socket_memory[SK_MEMINFO_DROPS]},
+          {"link_down_bytes", counters_.link_down_bytes},
           {"queue_full_bytes", counters_.queue_full_bytes},
           {"lost_bytes", counters_.lost_bytes},
           {"real_expected_packets", counters_.real_expected_packets},

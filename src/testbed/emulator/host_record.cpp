@@ -95,7 +95,7 @@ std::string compute_scenario_fingerprint(const Scenario& scenario) {
   }
   for (const auto& [at_s, node, action, duration_s] : scenario.faults)
     add_values(at_s, node, to_string(action), duration_s);
-  if (scenario.has_ground_links) add_values(scenario.has_ground_links);
+  add_values(scenario.has_ground_links);
   const auto add_limit = [&](const SpeedLimit& limit) {
     add_values(limit.write_rate.value_or(Rate()).to_bytes_per_second(), limit.sync_latency.count(),
                limit.receive_rate.value_or(Rate()).to_bytes_per_second());

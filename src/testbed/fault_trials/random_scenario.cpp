@@ -31,7 +31,8 @@ class ScenarioGenerator {
     scenario_.backhaul_delay = from_seconds(random_.draw_log_uniform(0.001, 0.1));
     scenario_.backhaul_rate = Rate::from_megabits_per_second(random_.draw_log_uniform(2, 50));
     add_nodes();
-    if (scenario_.seed % 5 == 3) link_ground_nodes();
+    if (scenario_.seed % 5 == 3) assign_regions();
+    scenario_.has_ground_links = scenario_.seed % 5 != 4;
     add_permanent_links();
     add_churning_links();
     add_workload();
@@ -55,8 +56,7 @@ class ScenarioGenerator {
   }
 
   /// With several stations and ground nodes, half of these fleets have two regions.
-  void link_ground_nodes() {
-    scenario_.has_ground_links = true;
+  void assign_regions() {
     const std::vector<NodeIndex> stations = scenario_.list_nodes(Role::Station);
     const std::vector<NodeIndex> ground_nodes = scenario_.list_nodes(Role::Ground);
     if (stations.size() < 2 || ground_nodes.size() < 2 || scenario_.seed % 2 == 0) return;

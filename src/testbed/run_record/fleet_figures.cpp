@@ -24,15 +24,18 @@ class Ratio {
 
 FleetFigures compute_fleet_figures(std::span<const NodeReport> reports) {
   FleetFigures figures;
-  Ratio non_innovative, hops, link_down, control, backhaul_loss, real_loss, real_late, real_delay;
+  Ratio non_innovative, hops, link_down, control, backhaul_loss, real_loss, ground_real_loss, real_late, real_delay;
   for (const NodeReport& report : reports) {
     figures.cpu_seconds += to_seconds(report.process.cpu_time);
     DriverCounters driver = report.driver;
-    real_loss.add_sample(subtract_saturating(driver["real_expected_packets"], driver["real_received_packets"]),
-                         driver["real_expected_packets"]);
+    const std::uint64_t lost_count =
+        subtract_saturating(driver["real_expected_packets"], driver["real_received_packets"]);
+    real_loss.add_sample(lost_count, driver["real_expected_packets"]);
     real_late.add_sample(driver["real_late_packets"], driver["real_received_packets"]);
     real_delay.add_sample(to_seconds(1us * driver["real_delay_us"]), driver["real_received_packets"]);
     if (report.identity.role == Role::Ground) {
+      ground_real_loss.add_sample(lost_count, driver["real_expected_packets"]);
+      figures.ground_socket_drop_count += driver["socket_dropped_datagrams"];
       // A packet can fail to raise the rank of its handoff on the backhaul, or that of its generation.
       for (const PortStatistics& port : report.node.ports) {
         non_innovative.add_sample(port.counters.non_innovative_packets, port.counters.received_data_packets);
@@ -60,6 +63,7 @@ FleetFigures compute_fleet_figures(std::span<const NodeReport> reports) {
   figures.control_fraction = control.get_value();
   figures.backhaul_loss_fraction = backhaul_loss.get_value();
   figures.real_loss_fraction = real_loss.get_value();
+  figures.ground_real_loss_fraction = ground_real_loss.get_value();
   figures.real_late_fraction = real_late.get_value();
   figures.real_delay_s = real_delay.get_value();
   return figures;

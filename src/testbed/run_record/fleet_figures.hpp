@@ -14,6 +14,8 @@ struct FleetFigures {
   std::optional<double> backhaul_loss_fraction;  ///< Of the packets that stations sent to ground nodes.
   // Of the real network under an emulation.
   std::optional<double> real_loss_fraction;
+  std::optional<double> ground_real_loss_fraction;  ///< Of the packets to ground nodes; includes their sockets' drops.
+  std::uint64_t ground_socket_drop_count = 0;       ///< Datagrams, each of which can hold many packets.
   std::optional<double> real_late_fraction;
   std::optional<double> real_delay_s;
   std::uint64_t max_relay_buffer_bytes = 0;

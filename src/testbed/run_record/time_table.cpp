@@ -137,7 +137,10 @@ class TimeTable {
         {"Downlinks busy" + until, format_percent(measure_downlink_use())},
         {"Ground nodes waiting for a store" + until, format_percent(measure_store_waits())},
         {"Backhaul packets lost", format_percent(figures.backhaul_loss_fraction)},
-        {"Packets that the real network lost", format_percent(figures.real_loss_fraction)},
+        {"Packets that the real network lost: all; those to ground nodes",
+         format_percent(figures.real_loss_fraction) + "; " + format_percent(figures.ground_real_loss_fraction)},
+        {"Datagrams that the ground nodes' full sockets dropped",
+         figures.ground_real_loss_fraction ? std::to_string(figures.ground_socket_drop_count) : "-"},
         {"Hops of a packet", format_number(figures.mean_hop_count, 1)}};
     std::string text = format_header({"Where the time goes", scenario_.name});
     for (const Cells& row : rows) text += format_row(row);

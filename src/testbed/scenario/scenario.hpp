@@ -129,7 +129,7 @@ struct Scenario {
   std::size_t mtu = 1500;
   ByteCount spool_bytes = 512'000'000'000;
   ByteCount relay_buffer_bytes = 128 << 20;
-  bool has_ground_links = false;  ///< Every ground node has a link to every other.
+  bool has_ground_links = true;  ///< Every ground node has a link to every other.
   Duration backhaul_delay = 20ms;
   Rate backhaul_rate = 10'000_mbps;
   /// Only `simulate` applies these two. nullopt is infinitely fast; a scenario that was read from files has both.

@@ -40,7 +40,7 @@ struct BackhaulNode final : PortObserver, DatagramSink {
   backhaul::StationReport report;
 };
 
-TEST(StationReporterTest, ReportsAsBypassedOnlyTheGroundNodesThatItAvoidsForTheirPaths) {
+TEST(StationReporterTest, ReportsAsBypassedOnlyTheGroundNodesThatItAvoidsAsSlow) {
   BackhaulNode station(9, Role::Station, 3);
   std::deque<BackhaulNode> ground_nodes;
   for (const NodeId id : {1, 2, 3}) ground_nodes.emplace_back(id, Role::Ground, 1);
@@ -68,8 +68,7 @@ TEST(StationReporterTest, ReportsAsBypassedOnlyTheGroundNodesThatItAvoidsForThei
   run_for_one_second();
   const auto list_ids = [](const auto& ids) { return std::vector<NodeId>(ids.begin(), ids.end()); };
   for (const BackhaulNode& node : ground_nodes) {
-    EXPECT_EQ(list_ids(node.report.ground_nodes()), std::vector<NodeId>{1});
-    EXPECT_EQ(list_ids(node.report.bypassed_ground_nodes()), std::vector<NodeId>{2});
+    EXPECT_EQ(list_ids(node.report.bypassed_nodes()), std::vector<NodeId>{2});
   }
 }
 

@@ -8,7 +8,6 @@ namespace {
 /// Station 0 and ground node 0 are in one region, and station 1 and the other ground nodes in another.
 TestScenario make_two_regions(std::size_t satellite_count, std::size_t ground_node_count) {
   TestScenario scenario(satellite_count, 2, ground_node_count);
-  scenario.has_ground_links = true;
   for (const Role role : {Role::Station, Role::Ground}) {
     const std::vector<NodeIndex> nodes = scenario.list_nodes(role);
     for (const NodeIndex node : nodes) scenario.nodes[node].region = node == nodes.front() ? "east" : "west";
@@ -65,7 +64,6 @@ TEST(GroundLinksTest, SourcePrefersTheGroundNodesOfItsStation) {
 
 TEST(GroundLinksTest, StartedStreamsAvoidASlowPathWithoutRepair) {
   TestScenario scenario(1, 1, 2);
-  scenario.has_ground_links = true;
   scenario.add_link(0, scenario.get_station(0), {20_mbps, 5ms});
   scenario.backhaul_rules.push_back({.end_a = "station-0", .end_b = "ground-0", .rate = 0.5_mbps, .start_s = 2});
   for (int index = 0; index < 8; ++index) scenario.add_file(0, 6'000'000, 0, fmt::format("t{}", index));
@@ -77,7 +75,6 @@ TEST(GroundLinksTest, StartedStreamsAvoidASlowPathWithoutRepair) {
 
 TEST(GroundLinksTest, DetourDeliversFilesBeforeTheStationWouldBypassTheirPath) {
   TestScenario scenario(1, 1, 2);
-  scenario.has_ground_links = true;
   scenario.relay_buffer_bytes = 64 << 20;
   scenario.add_link(0, scenario.get_station(0), {20_mbps, 5ms});
   scenario.backhaul_rules.push_back({.end_a = "station-0", .end_b = "ground-0", .rate = 1_mbps});
@@ -95,6 +92,19 @@ TEST(GroundLinksTest, FilesAreDeliveredAlthoughTheLinkBetweenTheRegionsIsSlow) {
   const RunRecord record = Simulation(scenario, make_setup(scenario)).finish_run();
   ASSERT_TRUE(has_kept_promises(record));
   EXPECT_LT(get_last_receipt_s(record), 1.5 * to_seconds(ByteCount{16'000'000} / kTestLink.rate));
+}
+
+TEST(GroundLinksTest, StationDeliversTheSumOfItsPaths) {
+  TestScenario scenario(1, 1, 8);
+  scenario.relay_buffer_bytes = 64 << 20;
+  scenario.add_link(0, scenario.get_station(0), {60_mbps, 5ms});
+  for (int index = 0; index < 8; ++index)
+    scenario.backhaul_rules.push_back(
+        {.end_a = "station-0", .end_b = fmt::format("ground-{}", index), .rate = 20_mbps});
+  for (int index = 0; index < 12; ++index) scenario.add_file(0, 25'000'000, 0, fmt::format("t{}", index % 4));
+  const RunRecord record = Simulation(scenario, make_setup(scenario)).finish_run();
+  ASSERT_TRUE(has_kept_promises(record));
+  EXPECT_LT(get_last_receipt_s(record), to_seconds(ByteCount{300'000'000} / 60_mbps) / 0.8);
 }
 
 TEST(GroundLinksTest, ReceiveOnlyDownlinkGetsFeedbackThroughAnotherRegion) {

@@ -69,7 +69,7 @@ TEST(ShareLimitsTest, StationsWithOneCommonGroundNodeCauseNoRepair) {
 
   ASSERT_TRUE(has_kept_promises(record));
   const std::uint64_t repair_symbols = list_statistics(record, 0).at(0).sender.repair_symbols;
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(repair_symbols, 0U), "repair_symbols");
+  EXPECT_EQ(repair_symbols, 0U);
 }
 
 TEST(ShareLimitsTest, StationsWithoutACommonGroundNodeCauseNoRepair) {
@@ -81,7 +81,7 @@ TEST(ShareLimitsTest, StationsWithoutACommonGroundNodeCauseNoRepair) {
   const RunRecord record = Simulation(scenario, std::move(setup)).finish_run();
   const std::uint64_t repair_symbols = list_statistics(record, 0).at(0).sender.repair_symbols;
   RecordProperty("repair_symbols", std::to_string(repair_symbols));
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(repair_symbols, 0U), "repair_symbols");
+  EXPECT_EQ(repair_symbols, 0U);
 }
 
 }  // namespace

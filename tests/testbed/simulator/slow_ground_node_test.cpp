@@ -1,6 +1,4 @@
 // Whole fleets with one slow ground node of three.
-#include <gtest/gtest-spi.h>
-
 #include <algorithm>
 
 #include "node/common/node.hpp"
@@ -121,9 +119,7 @@ TEST(SlowGroundNodeTest, BacklogOfAStoreThatIsSlowForAllNodesIsNotSentAgain) {
   for (HostSettings& host : setup.hosts) host.node.max_store_backlog_bytes = 32 << 20;
   const RunRecord record = Simulation(scenario, std::move(setup)).finish_run();
   ASSERT_TRUE(has_kept_promises(record));
-  const std::uint64_t repair_symbols = list_statistics(record, 0).back().sender.repair_symbols;
-  // Expected to fail: the station bypasses a node that withholds credit, and with it the node's decoded segments.
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(repair_symbols, 0U), "repair_symbols");
+  EXPECT_EQ(list_statistics(record, 0).back().sender.repair_symbols, 0U);
 }
 
 TEST(SlowGroundNodeTest, SlowUplinkOfTheStationMovesNoStartedStreamAndIsNoFaultOfANode) {
@@ -184,6 +180,29 @@ TEST(SlowGroundNodeTest, StartedStreamsOfASlowReceiverDoNotBlockTheStation) {
   // The downlink needs 17 s for the large files beside the small ones.
   for (std::size_t row = record.deliveries.size() - 6; row < record.deliveries.size(); ++row)
     EXPECT_LT(record.deliveries[row].acknowledged_s.value(), 4 + 17 + 5);
+}
+
+TEST(SlowGroundNodeTest, StationsThatBypassANodeAtDifferentTimesSplitNoStream) {
+  TestScenario scenario(1, 3, 3);
+  scenario.relay_buffer_bytes = 2 << 20;
+  // The last station carries so little that it would never bypass the node.
+  for (const std::size_t index : {0, 1, 2})
+    scenario.add_link(0, scenario.get_station(index), {index < 2 ? 20_mbps : 0.5_mbps, index < 2 ? 20ms : 1ms});
+  for (int index = 0; index < 9; ++index) scenario.add_file(0, 8'000'000, 0, fmt::format("t{}", index));
+  scenario.slow_faults = {{1, 1000, /*is_store=*/false, scenario.get_ground_node(0), {.receive_rate = 1_mbps}}};
+  const RunRecord record = Simulation(scenario, make_setup(scenario)).finish_run();
+  ASSERT_TRUE(has_kept_promises(record));
+  for (const Delivery& delivery : record.deliveries)
+    EXPECT_LT(delivery.acknowledged_s.value(), to_seconds(ByteCount{72'000'000} / 40_mbps) + 6);
+}
+
+TEST(SlowGroundNodeTest, SegmentsLeaveTheBacklogOfANodeWithSlowWrites) {
+  TestScenario scenario = make_slow_store_scenario(5ms, 1000_mbps);
+  scenario.slow_faults = {{0, 1000, /*is_store=*/false, scenario.get_ground_node(0), {.write_rate = 8_mbps}}};
+  const RunRecord record = Simulation(scenario, make_setup(scenario)).finish_run();
+  ASSERT_TRUE(has_kept_promises(record));
+  // The backhaul needs 25 s, and the slow node a second for each MB that it keeps.
+  for (const Delivery& delivery : record.deliveries) EXPECT_LT(delivery.acknowledged_s.value(), 35);
 }
 
 }  // namespace

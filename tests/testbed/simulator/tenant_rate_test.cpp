@@ -272,9 +272,7 @@ TEST_F(TenantRateTest, ReceiveOnlyDownlinkWorksBesideAnUplinkWithAnotherGroundNo
   const TestScenario& scenario = create_return_path(0.3_mbps, /*ground_node_count=*/2);
   for (const NodeIndex index : {0, 1})
     get_setup().hosts[scenario.get_ground_node(index)].ports[1 - index].intervals.at(0).start = to_virtual_time(100);
-  const double sent_mbps = measure_mbps("alpha");
-  // Expected to fail: without a tunnel, the satellite cannot tell the station from one that is down.
-  EXPECT_NONFATAL_FAILURE(EXPECT_GT(sent_mbps, 1.5), "sent_mbps");
+  EXPECT_GT(measure_mbps("alpha"), 1.5);
 }
 
 class NarrowUplinkTest : public TenantRateTest {
