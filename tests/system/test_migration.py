@@ -1,5 +1,7 @@
 """The stores of each released version move into a catalog."""
 
+import fcntl
+import json
 import os
 import shutil
 import signal
@@ -8,8 +10,12 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
+import test_store_access
 from legacy_site import COMMITS, create_site, read_tree
-from local_fleet import TENANT, link_nodes, wait_until
+from local_fleet import BINARY, TENANT, link_nodes, wait_until
+from minio_server import BUCKET
+from test_store_access import USER_ID
+from unix_users import needs_other_users
 
 BACKENDS = ["directory", "s3"]
 CONFLICT_EXIT_CODE = 6
@@ -127,6 +133,74 @@ def test_cursors_deliveries_and_usage_continue_exactly(commit, backend):
         path.write_text(path.read_text().replace("checksum ", "checksum 1").replace('"checksum":"', '"checksum":"1'))
         result = site.run_command("releases", "list", "--cursor", path, *site.get_store_options(), exit_code=2)
         assert "cursor is damaged" in result.stderr
+
+
+def test_cursor_that_names_a_summary_of_closed_chains_continues():
+    with create_site("a541ae8") as site:
+        for index in range(135):
+            site.ground.stop()
+            site.ground.start()
+            site.release_files(str(index))
+        wait_until((site.state_directory / f"log-chains/{TENANT}/summary-2").exists)
+        assert len(site.list_ids("--cursor", "cursor")) == len(site.deliver_files()) == 135
+        assert '"summary"' in (site.directory / "cursor").read_text()
+        site.release_files("later")
+        site.upgrade_nodes()
+        assert site.list_ids("--cursor", "cursor") == site.deliver_files() == ["later"]
+
+
+def test_status_shows_the_progress():
+    with create_site("a541ae8") as site:
+        site.release_files("scene")
+        site.stop_nodes()
+        path = site.state_directory / f"ledger/{TENANT}/scene.json"
+        with path.open("r+") as record:  # The lease delays the migration's read until the file is closed.
+            fcntl.fcntl(record, fcntl.F_SETSIG, signal.SIGURG)
+            fcntl.fcntl(record, fcntl.F_SETLEASE, fcntl.F_WRLCK)
+            site.start_upgraded_nodes()
+            site.wait_for_fault("being migrated to the catalog: checking tenant 1 of 1")
+        site.wait_for_catalog()
+
+
+@needs_other_users
+def test_tenant_keeps_its_access_and_its_cursor(monkeypatch):
+    with create_site("a541ae8") as site:
+        site.directory.chmod(0o755)
+        site.inbox.chmod(0o777)
+        executables = shutil.copy(site.released_binary, site.directory / "old"), shutil.copy(BINARY, site.directory)
+
+        def list_ids(executable):
+            command = executable, "releases", "list", "--json", "--tenant", TENANT, "--cursor", "inbox/cursor"
+            options = {"user": USER_ID, "group": USER_ID, "extra_groups": [group_id], "cwd": site.directory}
+            output = subprocess.run([*command, *site.get_store_options()], stdout=subprocess.PIPE, **options).stdout
+            return [json.loads(line)["file_id"] for line in output.splitlines()]
+
+        site.release_files("listed")
+        monkeypatch.setattr(test_store_access, "BINARY", site.released_binary)
+        _, group_id = test_store_access.grant_access(site.fleet, site.fleet.store_directory)
+        assert list_ids(executables[0]) == ["listed"]
+        site.release_files("later")
+        site.upgrade_nodes()
+        site.release_files("new")
+        listed_ids = []
+        wait_until(lambda: listed_ids.extend(list_ids(executables[1])) or "new" in listed_ids, interval_s=0.2)
+        assert listed_ids == ["later", "new"]
+        command = "cat", site.fleet.store_directory / TENANT / "new/new"
+        assert subprocess.check_output(command, user=USER_ID, group=USER_ID, extra_groups=[group_id]) == b"new"
+
+
+def test_old_records_can_be_removed_as_the_manual_says():
+    with create_site("a541ae8") as site:
+        site.release_files("listed")
+        site.list_ids("--cursor", "cursor")
+        site.deliver_files()
+        site.release_files("later")
+        site.upgrade_nodes()
+        patterns = "*.migrated commands delivery-* entitlement* log-chains marks usage log/*/*-*"
+        subprocess.run(f"rm -rf {patterns}", shell=True, cwd=site.state_directory, check=True)
+        site.upgrade_nodes()
+        site.release_files("listed", "new")
+        assert site.list_ids("--cursor", "cursor") == site.deliver_files() == ["later", "new"]
 
 
 def test_entitlements_and_mount_records_are_kept():
@@ -316,6 +390,43 @@ def test_absent_file_of_a_copied_store_gets_no_receipt(commit):
         assert site.get_state("absent") != "acknowledged"
         site.run_command("store", "resolve", "--as", "lost", f"{TENANT}/absent", "--socket", site.ground.socket_path)
         wait_until((store / TENANT / "absent/absent").exists)
+
+
+@pytest.mark.parametrize("backend", BACKENDS)
+def test_unresolved_files_and_the_answers_of_an_operator_are_kept(backend):
+    with create_site("a541ae8", backend) as site:
+        file_ids = "open", "lost", "published"
+        site.release_files(*file_ids)
+        site.ground.stop()
+        if site.minio:
+            for file_id in file_ids:
+                shutil.rmtree(next(site.directory.glob(f"minio/*/store/.crossflow/objects/{TENANT}/{file_id}.*")))
+            site.minio.send_request(f"{BUCKET}/store/.crossflow/origin", "--request", "PUT", "--data", "copy")
+        else:
+            shutil.rmtree(site.fleet.store_directory / TENANT)
+            (site.state_directory / "origin").write_text("copy\n")  # This is what an adoption leaves.
+        site.ground.start()
+        socket_option = "--socket", site.ground.socket_path
+        for file_id in file_ids:
+            site.send_file(file_id)
+        wait_until(lambda: site.run_command("store", "show", *socket_option).stdout.count("unresolved: ") == 3)
+        for file_id in "lost", "published":
+            site.run_command("store", "resolve", "--as", file_id, f"{TENANT}/{file_id}", *socket_option)
+        wait_until(lambda: site.get_state("published") == "acknowledged")
+        wait_until(lambda: site.get_state("lost") in ("acknowledged", "conflict", "cancelled"))
+        listed_ids = site.list_ids()
+        site.source.stop()
+
+        site.ground.stop()
+        site.ground.binary = None
+        site.ground.start()
+        site.wait_for_fault(f"{TENANT}/open and 0 other", "publication")  # No satellite has asked for it.
+        assert site.list_ids() == listed_ids == (["published"] if site.minio else ["lost", "published"])
+        site.source.start()
+        site.release_files("published")
+        assert site.get_state("open") != "acknowledged"
+        site.run_command("store", "resolve", "--as", "lost", f"{TENANT}/open", *socket_option)
+        wait_until(lambda: site.get_state("open") == "acknowledged")
 
 
 @pytest.mark.parametrize("backend", BACKENDS)

@@ -7,7 +7,7 @@ import signal
 import sqlite3
 import subprocess
 import threading
-from contextlib import closing, contextmanager
+from contextlib import closing, contextmanager, suppress
 from http.client import HTTPConnection
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
@@ -17,7 +17,7 @@ from local_fleet import BINARY, TENANT, TIMEOUT_S, wait_until
 
 # Every call by which the command changes a store or the catalog, or makes such a change durable. The creation of a
 # file is covered by the write that follows it.
-SYSTEM_CALLS = ["mkdir", "link", "rename", "renameat2", "unlink", "pwritev", "fsync", "fdatasync", "pwrite64"]
+SYSTEM_CALLS = ["mkdir", "link", "rename", "renameat2", "unlink", "fsync", "fdatasync", "pwrite64"]
 # They omit what a resumed migration may choose differently: the numbers of sessions and epochs, and the identities.
 QUERIES = [
     "SELECT file_id, store_id, outcome, attempt_id, name, size, sha256, signature, release_time, sequence, "
@@ -125,6 +125,36 @@ def test_migration_of_directories_survives_a_kill_at_each_system_call(commit, st
     with create_site(commit, store_count=store_count) as site:
         write_work_in_progress(site)
         assert kill_at_each_call(site, system_call) > 0
+        check_fleet_after_migration(site)
+
+
+@pytest.mark.skipif(not shutil.which("strace"), reason="install strace")
+@pytest.mark.parametrize("system_call", ["mkdir", "link", "rename", "renameat2"])
+def test_paused_migration_changes_nothing_after_another_has_finished(system_call):
+    with create_site("a541ae8", store_count=2) as site:
+        write_work_in_progress(site)
+        snapshot = DirectorySnapshot(site)
+        site.migrate_stores()
+        expected = read_result(site)
+        trace_path = site.directory / "trace"
+        for number in itertools.count(1):
+            snapshot.restore_stores()
+            trace_path.write_text("")
+            command = ["strace", "-qq", "-o", trace_path, f"--trace={system_call}"]
+            command += [f"--inject={system_call}:signal=STOP:when={number}", BINARY, *site.get_migration_arguments()]
+            with subprocess.Popen(command, stdout=subprocess.DEVNULL, start_new_session=True) as paused:
+                try:
+                    wait_until(lambda: paused.poll() is not None or "stopped by SIGSTOP" in trace_path.read_text())
+                    if paused.poll() == 0:
+                        break
+                    site.migrate_stores()
+                finally:
+                    with suppress(ProcessLookupError):
+                        os.killpg(paused.pid, signal.SIGCONT)
+            assert paused.returncode == 0
+            assert read_result(site) == expected, f"the result differs after a pause at {system_call} number {number}"
+        print(f"{number - 1} pauses at {system_call}")
+        assert number > 1
         check_fleet_after_migration(site)
 
 

@@ -5,8 +5,8 @@ import re
 import pytest
 import test_tenant_delivery
 from fleet_operator import configure_commanded_fleet, start_commanded_fleet
+from legacy_site import get_released_binary
 from local_fleet import REPOSITORY, TENANT, run_crossflow, wait_until
-from test_mixed_publication import EARLIER_BINARY
 
 site = test_tenant_delivery.site
 
@@ -109,11 +109,10 @@ def test_second_file_id_for_a_member_must_replace_it(site):
     assert site.source.send_files("--product", "order", path)[0]["file_id"] == original["file_id"]
 
 
-@pytest.mark.skipif(not EARLIER_BINARY.exists(), reason="run scripts/build-released.sh")
 def test_renamed_replacement_of_an_earlier_version_can_be_resent(fleet):
     configure_commanded_fleet(fleet)
     source = fleet.nodes["source"]
-    source.binary = EARLIER_BINARY
+    source.binary = get_released_binary("eda05ab")
     operator = start_commanded_fleet(fleet)
     fleet.nodes["relay-0"].send_files("--wait", "--file-id", "second", "-", input="other contents")
     query = f"/v1/transfers?tenant={TENANT}&metadata.crossflow.product=order&metadata.crossflow.product_file_count=2"

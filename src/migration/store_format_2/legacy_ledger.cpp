@@ -36,6 +36,11 @@ class LedgerReader {
         read_all(files.size(), [&](std::size_t index) { return read_file(ordered_ids[index], files[index]); }));
     std::erase_if(files, [&](const LegacyFile& file) { return file.record.key.file.tenant.empty(); });
     if (tenant_ == kEventTenant) files.clear();
+    // This step can write, and one thread keeps the order of the writes repeatable.
+    for (LegacyFile& file : files) {
+      if (file.record.release && !store_.get_blobs().is_remote())
+        RETURN_IF_ERROR(set_state(file, classify_file(file.record)));
+    }
     return add_products(files).map([&] { return std::move(files); });
   }
 
@@ -87,8 +92,11 @@ class LedgerReader {
     if (!file.record.release) return {};
     if (const auto entry = entries_.find({file_id, file.record.attempt_id}); entry != entries_.end())
       file.log_entry = entry->second;
-    ASSIGN_OR_RETURN(file.state,
-                     store_.get_blobs().is_remote() ? classify_object(file.record) : classify_file(file.record));
+    return store_.get_blobs().is_remote() ? set_state(file, classify_object(file.record)) : Result<>();
+  }
+
+  static Result<> set_state(LegacyFile& file, const Result<LegacyState>& state) {
+    ASSIGN_OR_RETURN(file.state, state);
     if (file.state == LegacyState::Cancelled)
       file.record = {.key = file.record.key, .store_index = file.record.store_index};
     return {};
