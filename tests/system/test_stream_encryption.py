@@ -1,19 +1,23 @@
 """Only the ground nodes can read a file, and no loss of their keys makes it undeliverable."""
 
+import hashlib
 import json
 import re
 import shutil
+import signal
 import socket
 import threading
 from collections import Counter
 from collections.abc import Iterator
-from contextlib import contextmanager
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager, suppress
 from pathlib import Path
 
 import pytest
 from fleet_operator import Operator
 from local_fleet import (
     LAST_RELEASE_BINARY,
+    TENANT,
     LocalFleet,
     Node,
     link_nodes,
@@ -21,6 +25,7 @@ from local_fleet import (
     run_crossflow,
     wait_until,
 )
+from test_rolling_upgrade import send_until_stopped
 
 MARKER = b"secret imagery. "
 FILE_NAME = "secret-name.bin"
@@ -45,15 +50,26 @@ def deliver_file(fleet: LocalFleet, file_id: str = "scene") -> None:
     assert fleet.get_release_path(transfer).read_bytes() == path.read_bytes()
 
 
-def has_plaintext(node: Node) -> bool:
-    """Freed symbols stay in their pool, so the memory also shows what the node has relayed."""
+def find_in_memory(node: Node, pattern: bytes) -> Iterator[int]:
+    """Yields the address of the first occurrence in each writable mapping."""
     process = Path(f"/proc/{node.process.pid}")
     with (process / "mem").open("rb", buffering=0) as memory:
         for start, end in re.findall(r"^(\w+)-(\w+) rw", (process / "maps").read_text(), re.MULTILINE):
             memory.seek(int(start, 16))
-            if MARKER in memory.read(int(end, 16) - int(start, 16)):
-                return True
-    return False
+            with suppress(OSError):  # The node has unmapped it meanwhile.
+                if (offset := memory.read(int(end, 16) - int(start, 16)).find(pattern)) >= 0:
+                    yield int(start, 16) + offset
+
+
+def has_plaintext(node: Node) -> bool:
+    """Freed symbols stay in their pool, so the memory also shows what the node has relayed."""
+    return any(find_in_memory(node, MARKER))
+
+
+def restart_node(node: Node, binary: Path | None) -> None:
+    assert node.stop() == 0
+    node.binary = binary
+    node.start()
 
 
 @contextmanager
@@ -106,6 +122,32 @@ def test_relay_and_station_see_plaintext_only_without_encryption(fleet: LocalFle
     assert not any(MARKER in datagram or FILE_NAME.encode() in datagram for datagram in datagrams)
 
 
+def test_payload_that_a_station_changes_is_never_released(fleet: LocalFleet) -> None:
+    """The station authenticates the changed symbol as its own, so only the ground node's hash can notice."""
+    source = fleet.add_chain(0, 100)
+    station, ground = fleet.nodes["station"], fleet.nodes["ground"]
+    station.settings["ports"][1]["rate_mbps"] = ground.settings["ports"][0]["rate_mbps"] = 10  # Symbols then queue.
+    with record_traffic(source, station) as datagrams, ThreadPoolExecutor() as executor:
+        fleet.start_nodes()
+        for index in range(10):
+            datagrams.clear()
+            delivery = executor.submit(deliver_file, fleet, f"scene-{index}")  # It compares the release.
+            wait_until(lambda: sum(datagram[0] == CIPHERTEXT_PACKET_TYPE for datagram in datagrams[:]) > 500)
+            station.process.send_signal(signal.SIGSTOP)
+            try:
+                symbols = [datagram for datagram in datagrams[:] if datagram[0] == CIPHERTEXT_PACKET_TYPE]
+                with Path(f"/proc/{station.process.pid}/mem").open("r+b", buffering=0) as memory:
+                    for address in find_in_memory(station, symbols[-50][500:532]):
+                        memory.seek(address)
+                        memory.write(bytes(32))
+            finally:
+                station.process.send_signal(signal.SIGCONT)
+            delivery.result()
+            if ground.get_report()["receiver"]["corrupt_segments"] > 0:
+                return
+    pytest.fail("no change has reached the ground node")
+
+
 @needs_last_release
 def test_station_of_a_new_fleet_gains_nothing_by_withholding_the_keys(fleet: LocalFleet) -> None:
     fleet.add_chain(1, 100, delay_ms=5, loss=0.05)
@@ -121,12 +163,6 @@ def test_upgraded_fleet_starts_to_encrypt_and_continues_after_a_rollback(fleet: 
     remove_installation_key(fleet.directory / "keys")
     source = fleet.add_chain(1, 100, delay_ms=5, loss=0.05)
     station = fleet.nodes["station"]
-
-    def restart_node(node: Node, binary: Path | None) -> None:
-        assert node.stop() == 0
-        node.binary = binary
-        node.start()
-
     station.binary = LAST_RELEASE_BINARY
     fleet.start_nodes()
     deliver_file(fleet, "before")
@@ -144,6 +180,41 @@ def test_upgraded_fleet_starts_to_encrypt_and_continues_after_a_rollback(fleet: 
     assert not has_plaintext(station)
     restart_node(source, LAST_RELEASE_BINARY)
     deliver_file(fleet, "rolled-back")
+
+
+@needs_last_release
+@pytest.mark.parametrize("order", ["source relay-0 station ground", "ground station relay-0 source"])
+def test_files_flow_during_an_upgrade_and_the_rollback_of_a_relay(fleet: LocalFleet, order: str) -> None:
+    source = fleet.add_chain(1, 100, delay_ms=5, loss=0.05)
+    relay = fleet.nodes["relay-0"]
+    for node in fleet.nodes.values():
+        node.binary = LAST_RELEASE_BINARY
+    fleet.start_nodes()
+    stop = threading.Event()
+    deliveries: dict[int, dict[str, str]] = {300_000: {}, 9_000_000: {}}  # By size.
+
+    def restart_and_wait_for_files(node: Node, binary: Path | None) -> None:
+        restart_node(node, binary)
+        counts = {size: len(delivered) for size, delivered in deliveries.items()}
+        wait_until(lambda: all(len(deliveries[size]) > count for size, count in counts.items()))
+
+    with ThreadPoolExecutor() as executor:
+        senders = [executor.submit(send_until_stopped, source, size, stop, deliveries[size]) for size in deliveries]
+        try:
+            for name in order.split():
+                restart_and_wait_for_files(fleet.nodes[name], None)
+            operator = Operator(fleet, "ground")
+            wait_until(lambda: get_encryption(operator) == dict.fromkeys(fleet.nodes, "daily"))
+            restart_and_wait_for_files(relay, LAST_RELEASE_BINARY)
+        finally:
+            stop.set()
+        for sender in senders:
+            sender.result()
+    paths = (fleet.store_directory / TENANT).glob("*/*")
+    released = {path.name: hashlib.sha256(path.read_bytes()).hexdigest() for path in paths}
+    assert released == deliveries[300_000] | deliveries[9_000_000]
+    deliver_file(fleet)
+    assert not has_plaintext(relay)
 
 
 def test_file_is_delivered_after_all_private_keys_are_lost(fleet: LocalFleet) -> None:

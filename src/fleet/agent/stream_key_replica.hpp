@@ -36,8 +36,8 @@ class StreamKeyReplica {
 
   void handle_session_change(PortIndex port, bool is_up);
   Result<> handle_update(PortIndex port, const fleet::StreamKeyUpdate& update);
-  /// Replaces any other keys, whatever their version. Only a ground node may call it.
-  void publish_keys(const AnnouncedKeys& keys);
+  /// Replaces any other keys, unless only a stolen key can have made their version. Only a ground node may call it.
+  void publish_keys(const AnnouncedKeys& keys, WallTime now);
   void poll(TimePoint now);
   [[nodiscard]] OptionalTime get_wake_time() const { return is_saving_ ? std::nullopt : save_time_; }
 

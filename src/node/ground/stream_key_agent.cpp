@@ -58,14 +58,14 @@ void StreamKeyAgent::poll(TimePoint now, WallTime wall_time) {
   refresh_time_.reset();
   executor_.submit_work(
       [this, now, wall_time] { return Outcome{store_->refresh_keys(now, wall_time), store_->save_file()}; },
-      [this, earlier_keys = replica_.get_keys()](const Outcome& outcome, TimePoint finish_time) {
-        finish_refresh(outcome, earlier_keys, finish_time);
+      [this, wall_time, earlier_keys = replica_.get_keys()](const Outcome& outcome, TimePoint finish_time) {
+        finish_refresh(outcome, earlier_keys, finish_time, wall_time);
       });
 }
 
 /// `earlier_keys` are the replica's from before the refresh, which therefore cannot be newer than the store's.
 void StreamKeyAgent::finish_refresh(const Outcome& outcome, const std::optional<AnnouncedKeys>& earlier_keys,
-                                    TimePoint now) {
+                                    TimePoint now, WallTime wall_time) {
   const std::optional<AnnouncedKeys> keys = outcome.refresh ? store_->find_announced_keys() : std::nullopt;
   const bool is_changing = now < store_->get_change_time() + kRefreshInterval || (outcome.refresh && !keys);
   // The random part separates nodes whose writes have conflicted.
@@ -73,7 +73,7 @@ void StreamKeyAgent::finish_refresh(const Outcome& outcome, const std::optional<
       now + (is_changing ? Duration(1 + random_.draw_below(kFastRefreshInterval.count())) : kRefreshInterval);
   update_receiver(/*is_complete=*/keys.has_value(), now);
   if (keys && replica_.get_keys() == earlier_keys && (earlier_keys != keys || !replica_.is_valid()))
-    replica_.publish_keys(*keys);
+    replica_.publish_keys(*keys, wall_time);
 
   const Result<>& result = outcome.refresh ? outcome.save : outcome.refresh;
   first_error_time_ = result ? std::nullopt : get_earliest(first_error_time_, now);
