@@ -3,7 +3,7 @@
 ## Problem
 
 A relay decrypted each symbol into its own buffer, and encrypted it into another. If the source has [encrypted the stream](end-to-end-encryption.md), a relay need not write the payload at all.
-The target was twice the rate of a541ae8 on one core. **It is missed: the link layer relays 1.2 to 1.4 times as much, and only for ciphertext, which no source makes yet.**
+The target was twice the rate of a541ae8 on one core. **It is missed: the link layer relays 1.2 to 1.4 times as much, and only for ciphertext.**
 
 ## Why 0.3.0 was slower than eda05ab
 
@@ -100,15 +100,12 @@ A second engineer read the code, and found no fault in these properties:
 A temporary build let the source mark four of five generations, and `strace` showed packets of type `0x27`. Real nodes then delivered every file intact: nine chains with loss, corruption and reordering, and four that
 moved 300 MB with up to three packet threads. They covered three MTUs, each `coding`, nodes of a541ae8, a receive-only station and rollbacks. That build had no sanitizer.
 
-Once a source sets the mark, `memory_faults.cpp` must recognize the new type too. It finds data packets by their associated data, so it would silently flip no bit of ciphertext.
-
 ## What remains
 
-1. Finish [end-to-end encryption](end-to-end-encryption.md). Until then no real packet has type `0x27`.
-2. Check whether a full queue also starves the send account of a real relay: its memory reaches the whole buffer in `chain_rates.py`. Trace the low rates across veth.
-3. Lanes, which replace both pipelines and the cooperative pool. A lane owns a socket, a key, packet numbers, a `HandoffSender`, a `HandoffReceiver` and its `SymbolSlot`s, and a hash of the generation selects it.
+1. Check whether a full queue also starves the send account of a real relay: its memory reaches the whole buffer in `chain_rates.py`. Trace the low rates across veth.
+2. Lanes, which replace both pipelines and the cooperative pool. A lane owns a socket, a key, packet numbers, a `HandoffSender`, a `HandoffReceiver` and its `SymbolSlot`s, and a hash of the generation selects it.
    The queue, credit, quotas and congestion control stay on the node's thread, and exchange only batch descriptors with it. A lane should handle a run of packets of one handoff in one step: it then
    parses one header, and needs no `DataPacket` or `DeferredPacket`, which are a large part of the 28%. The simulator polls lanes in index order.
-4. Send without a copy, on a real network card. A block must then stay allocated until the kernel's completion: if it were reused for plaintext while queued, that plaintext would leave unencrypted. That rules out `vmsplice`.
-5. Give the satellites' 1.5 s/GB another route: the ciphers, copies and kernel work of that fleet alone are 69% of 3.5. The emulated network also copies ciphertext twice more than a real one.
-6. Cut the passes at both ends. Nothing was done there.
+3. Send without a copy, on a real network card. A block must then stay allocated until the kernel's completion: if it were reused for plaintext while queued, that plaintext would leave unencrypted. That rules out `vmsplice`.
+4. Give the satellites' 1.5 s/GB another route: the ciphers, copies and kernel work of that fleet alone are 69% of 3.5. The emulated network also copies ciphertext twice more than a real one.
+5. Cut the passes at both ends. Nothing was done there.

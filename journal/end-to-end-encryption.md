@@ -1,15 +1,39 @@
 # Encryption from the satellite to the ground
 
-**Not in the product yet.** [`experiments/end-to-end-encryption.patch`](../experiments/README.md) works on real nodes that have a catalog. It lacks the parts under [What remains](#what-remains), and a review.
-
 ## Problem
 
-Each link is encrypted, but every relay and all 40 rented stations see the imagery. The requirements:
+Each link was encrypted, but every relay and all 40 rented stations saw the imagery. The requirements:
 
-1. The spool stays plaintext. No loss of a key or a ground node makes a spooled file undeliverable.
-2. No pair of key and nonce repeats after a restart, a restore or a damaged read. Packet headers stay encrypted, and plaintext never leaves with authentication alone.
+1. The spool stays plaintext. No loss of a key, the catalog or a ground node makes a spooled file undeliverable.
+2. No keystream covers two plaintexts after a restart, a restore or a damaged read, and a restarted source still resumes its open segments.
 3. The ground's key rotates by itself, and old ones are erased. A satellite that returns after a month still sends, also to a receive-only station. Nobody copies keys to a new ground node.
-4. It is on in a new fleet, and turns itself on in an upgraded one.
+4. It is on in a new fleet, whatever a station withholds, and turns itself on in an upgraded one.
+
+## The stream
+
+A repair reads any generation again, so its ciphertext must depend only on the keys and the bytes. Costs are CPU s/GB in the cache of a shared EPYC guest, with OpenSSL 3.0.
+
+| Option | Cost at the source | Verdict |
+| --- | --- | --- |
+| CTR under keys that exist only in memory, and a CRC of each generation against damaged reads. The first prototype, `experiments/end-to-end-encryption.patch` at e2576d3a | 0.15 and the CRC | A restart sends each open segment again, which fails `RestartAt90PercentResendsUnder15Percent` |
+| CTR under a key from the segment's hash | 0.15 | A damaged read and its repair share a keystream. Verifying each read first needs 0.65 more and a whole segment in memory |
+| New keys at each start; the ground re-encrypts what it holds | 0.15 | Needs a second protocol for partial generations and for the symbols in flight. Not built |
+| AES-XTS | 0.15 | Needs no IV, but a damaged read shows which 16-byte blocks differ |
+| AES-SIV of RFC 5297 | 1.7 at each end | Its CMAC is serial |
+| AES-GCM-SIV | Not measured | OpenSSL 3.0 lacks it. libgcrypt has it, but needs a contiguous copy and a second cryptographic library in flight |
+| **SIV from HMAC-SHA256, GMAC and CTR** | 0.24; 0.15 on the ground | Chosen |
+
+That is the generic construction of Rogaway and Shrimpton. As in GCM-SIV, a universal hash shortens the input of the pseudorandom function: the HMAC covers the stream ID, the generation's index and a secret GMAC of each symbol.
+**It is composed here from library calls, so it has no test vector of its own.** Each generation starts with its IV, which costs 0.018% at MTU 1500.
+
+- An envelope of 54 bytes seals the header by the same construction, with the HMAC over the header itself. Its key comes from DHKEM(X25519, HKDF-SHA256) of RFC 9180, which matches the RFC's vector.
+  At the smallest MTU it can span two symbols, so no MTU is refused.
+- The ground does not check a generation's IV. The SHA-256 values in the sealed header reject any change, and it computes those anyway.
+- A source has one ephemeral key for each pair of ground keys, so a stream costs no public-key operation. It stores that key, and a restart repeats the same streams. Losing it costs only the open segments.
+- A stream of which nothing has left is opened again when the key changes. Otherwise a file that had waited for a month would use an erased key.
+- The function that encrypts a batch is the only one that marks it as [ciphertext](ciphertext-packets.md).
+
+The job interface of intel-ipsec-mb runs CTR at 0.066 s/GB with AVX-512, but at 0.17 with AVX2, and needs 200 kB for each thread. I left it.
 
 ## Whose key
 
@@ -19,46 +43,57 @@ A source does not know which ground node will get a stream, and a small file mus
 | --- | --- |
 | Encrypt into the spool, as the design study proposed | A lost ground key loses files |
 | Wrap a key for each ground node's certificate | 1.7 kB in each stream for 32 nodes, and a stolen certificate key opens all recorded traffic |
-| A ground node asks the source for the key | Needs no shared state, but adds a round trip to each first stream of 600 x 32 pairs, and fails without a return path |
-| Ground nodes pass a shared key to each other through the stations | Needs a second, ephemeral key for each node and an election. With only one kind of key, each stolen key opens all others in turn |
-| **A shared key in the catalog** | Chosen. Every ground node has that access, and the stores beside it hold the plaintext anyway |
+| A ground node asks the source for the key | A round trip for each first stream of 600 x 32 pairs, and it fails without a return path |
+| A hash ratchet | A stolen key opens all later ones |
+| Ground nodes pass keys over their links | Two of them may share only satellites, and concurrent rotations need an election |
+| Private keys in the catalog, as in the prototype | Every reader, backup and log of the catalog has them |
+| **Private keys on the ground nodes' disks; the catalog orders and carries them** | Chosen |
 
-One row of `documents` has two tiers of three X25519 keys: the next, the announced and the previous one. Any ground node rotates a tier by a conditional update. The next key exists a period early, so all nodes have it when it is announced.
+One signed row, the ring, lists the public keys of two tiers, [daily and reserve](../docs/security.md#end-to-end-encryption). A key exists a period before its announcement, so a rotation delays nothing. Any node changes the row by a conditional update.
+A member lists a signed wrapping key. Whoever has a key that the member lacks adds a sealed copy, and the member replaces its wrapping key once it has opened one. Old rows are then useless. Each node reads 32 bytes of the row every 2 s.
 
-| Tier | Period | Used | A stolen row opens |
-| --- | --- | --- | --- |
-| Daily | 24 h | Until 36 h after its announcement | The streams of at most the last 2 days and the next 2 |
-| Reserve | 40 days | By a satellite that has learned no newer daily key. It works for at least 40 days | Only such satellites' streams, of at most 80 days in each direction |
+| Event | Response |
+| --- | --- |
+| The row is lost, damaged, forged or older | Each node's own copy replaces it, and no key changes |
+| No holder passes a key on within 5 s | It is replaced. The old one stays listed, in case its holder returns |
+| A ground node that has held a key is revoked | The announced and the next keys are replaced. The old ones still decrypt |
+| A stream has an unknown key | It waits for two reads of the ring, and is then rejected, so its source sends it again |
+| A node has lacked the announced keys for 1 s | It ranks like one without a store |
 
-A ground node signs the two public keys, and every node stores and forwards the highest version. That version counts publications, and is no time or row number: a node that finds other keys in the fleet than in a fresh read
-of the catalog publishes the next version. A restored, emptied or damaged catalog therefore heals itself. The ground rejects a stream with an unknown key as corrupt, and its source sends it again with the newest one.
-A fast clock can at most double the rate of rotation, and a revoked signer's version no longer counts.
+A ground node signs the two announced keys, and every node stores and forwards the highest version. That version counts publications: a node that finds other keys in the fleet than in a fresh read of the ring publishes the next one.
 
-## The stream
+**The first contact.** A new satellite cannot wait for keys, because it may have only receive-only stations, and must not send without. `keys init` therefore makes one permanent key, whose private half is in each ground node's key file.
+It is the one exception to the short exposure, and a satellite that has learned other keys never returns to it. The prototype planned to make new satellites wait, which would have broken a procedure of the 0.3.0 manual.
 
-A source makes one ephemeral key for each ground key and each start, and keeps it only in memory. DHKEM(X25519, HKDF-SHA256) of RFC 9180 gives a secret, and HKDF a header key and a content key.
-A counter numbers the streams. So a stream costs no public-key operation, and nothing on a disk can repeat a nonce.
+**Upgrades.** Older relays carry ciphertext, and ground nodes upgrade together, so each satellite starts as soon as the keys reach it, without waiting for the whole fleet.
 
-- AES-256-GCM seals the header, in an envelope of 62 bytes. That hides the tenant and the names, and authenticates the hashes. The longest header then needs an MTU of 604.
-- AES-256-CTR encrypts the manifest and the contents by position, because a repair reads any generation again. The SHA-256 in the sealed header rejects any change. A tag for each generation would add nothing.
-- **A damaged read** would give two ciphertexts of one position. The source remembers a CRC-64 of each generation, and sends zeros if a later read differs. The segment then fails its hash, as it did before, and restarts under a new number.
-- The function that encrypts a batch is the only one that marks it as [ciphertext](ciphertext-packets.md). Relays and stations of 0.3.0 carry such streams, so only the ground nodes and the path of the keys must be upgraded.
+## What the tests found
+
+- With the signer's ID as the version's tie-break, a ground node that had lost its disk repeated the fleet's version with other keys, and nothing was delivered any more. A hash of the keys now breaks ties.
+- A node whose disk jobs took up to 20 s got its keys late. Its streams waited, so it reported no slow write, and 15% of the files were late instead of under 3%. Hence the last row above.
+- An unknown key was first final only once the ring was quiet. With a rotation at each read, 21 of 100 fault seeds never finished.
+- The ring's fuzzer found that a damaged signature of a member was never repaired, so two nodes replaced each other's keys forever.
+- A period of 2 s failed one of 3,000 seeds, because a congested mesh delayed each header beyond its key's life. The trials now use 5 s, 10 s or a day.
 
 ## Results
 
-- `test_stream_encryption.py` finds no plaintext in the memory of a relay or a station, and finds it without the keys. It also covers lost keys, a rotation, an added ground node and a station's rollback.
-  `encryption_test.cpp` covers the traffic, changed bytes, restarts, spilled segments and damaged reads. The key agreement matches the RFC's vector.
-- In two runs of `chain_rates.py` on a shared machine, with a fixed key, the source took 1.40 and 1.31 CPU s/GB instead of 1.11 and 1.12, and the ground 2.87 and 2.85 instead of 2.56 and 2.70.
-- With encryption forced on, the existing transfer tests pass, except `RestartAt90PercentResendsUnder15Percent`. A restarted source has new keys, so it sends its unstored segments from their start.
+Three alternating runs on a shared machine with a load of 40 to 70: 30 files of 50 MB from a spool through a station into MinIO, without loss. CPU s/GB.
+
+| | Source | Station | Ground | Receipt of 10 kB over three hops of 5 ms: the first file; the median |
+| --- | --- | --- | --- | --- |
+| `disabled_features = ["encryption"]` | 1.30, 1.27, 1.29 | 0.98, 0.94, 0.99 | 2.23, 2.22, 2.21 | 99, 81, 89 ms; 47, 52, 46 ms |
+| Default | 1.51, 1.62, 1.57 | 0.84, 0.88, 0.78 | 2.32, 2.29, 2.27 | 90, 95, 76 ms; 50, 46, 48 ms |
+
+The ends pay 0.35 s/GB, and each hop between them saves 0.14. In that ground node, SHA-256 takes 31% of the samples, the kernel 33%, the cipher 12%, and the copy into libcurl's buffer 5%.
+No pass over the bytes is left whose removal would gain a tenth, so the full-size run's higher cost must have another cause.
 
 ## What remains
 
-1. **Decide about restarts.** Accept the repetition of open segments, and skip their useless probes, or derive each generation's nonce from its plaintext (SIV). That is also safe against damaged reads,
-   but needs a secret on the satellite's disk, 16 bytes in each generation, and AES-GCM-SIV, which OpenSSL 3.0 lacks.
-2. **A satellite that has never had keys sends with the links' encryption only,** so a station can delay the start by withholding them, and a damaged key file repeats that. A new fleet must wait for its keys:
-   let `keys init` mark the CA file. A satellite that starts with only receive-only stations then needs the signed keys at its installation. Refuse an MTU below 604 in such a fleet.
-3. Keep the row from anyone who may read the catalog but not every tenant's files. Erasure does not reach backups, SQLite's free pages or PostgreSQL's dead rows and log. Wipe the ring's temporary copies.
-4. Replace all keys when a ground node is revoked. A signed version of 2^64-1 blocks rotation until that revocation.
-5. Report each node's keys in `fleet status`, count streams with an unknown key apart from corrupt ones, and raise a fault while the ring cannot be read.
-6. Fuzz the envelope and the key update, test a month without an uplink in the simulator, have the key handling reviewed, and describe it in `docs/security.md`.
-   An eavesdropper on two links can match equal symbols, and sees the envelope's ephemeral key and counter.
+1. A review of the key handling by someone who did not write it: `base/crypto/stream_keys`, `node/ground/stream_key_store` and `fleet/agent/stream_key_replica`.
+2. File queries and telemetry show tenants, file IDs and names to relays. `StreamSealer::seal_envelope()` could seal both, at 54 bytes each.
+3. The installation key outlives the revocation of a ground node. `keys revoke` could add a new one for the satellites that are installed later, and the same step could give one to a CA of 0.3.0,
+   whose satellites send without encryption after the loss of their state until they meet the ground again.
+4. A satellite that restarts after its keys have changed sends its open segments again. Keeping the previous ephemeral key for probes would avoid that.
+5. Erasure replaces a file, and scrubs neither its old blocks nor the copies that Protocol Buffers make in memory.
+6. The ring has about 700 bytes for each ground node, and each one that joins writes it twice. Beyond about 100 nodes that start together, give each member a row.
+7. Profile a ground node of the full-size run, whose handoffs are small and whose machines are short of cores.

@@ -110,7 +110,8 @@ Result<> StreamKeyReplica::apply_document(const fleet::SignedDocument& document,
 void StreamKeyReplica::publish_keys(const AnnouncedKeys& keys, WallTime now) {
   // A thief's count ends with its revocation. If this node continued it, it could run out of higher ones for good.
   constexpr std::int64_t kMinCountLimit = 1 << 24;
-  if (std::cmp_greater(version_ >> kKeyHashBits, std::max<std::int64_t>(now.time_since_epoch() / 1s, kMinCountLimit))) return;
+  if (std::cmp_greater(version_ >> kKeyHashBits, std::max<std::int64_t>(now.time_since_epoch() / 1s, kMinCountLimit)))
+    return;
   fleet::StreamKeys body;
   body.set_daily_key(to_field(keys.daily_key));
   body.set_daily_expiry_ms(keys.daily_expiry.time_since_epoch() / 1ms);

@@ -35,7 +35,8 @@ class StreamKeyAgent {
     Result<> save;
   };
 
-  void finish_refresh(const Outcome& outcome, const std::optional<AnnouncedKeys>& earlier_keys, TimePoint now, WallTime wall_time);
+  void finish_refresh(const Outcome& outcome, const std::optional<AnnouncedKeys>& earlier_keys, TimePoint now,
+                      WallTime wall_time);
   void update_receiver(bool is_complete, TimePoint now);
 
   std::unique_ptr<StreamKeyStore> store_;  // A running refresh owns it.
