@@ -202,6 +202,7 @@ def test_regions_with_only_configured_ports_cause_no_repair(fleet, listen_host, 
             link_nodes(stations[-1], ground, 400)
         ground.settings["listen"] = ground.settings["listen"].replace("127.0.0.1", listen_host)
     source = add_source(fleet, *stations)
+    source.settings["express_file_bytes"] = 0  # A small file is sent again if a busy machine delays it by 300 ms.
     fleet.start_nodes()
     wait_until(lambda: "west" in list_peers(grounds[0]) and "east" in list_peers(grounds[1]))
     wait_until(lambda: len(list_peers(source)) == len(stations))
