@@ -89,7 +89,6 @@ void StationNode::update_weights(TimePoint now) {
     const bool withholds_credit = withheld_symbols > status.unconfirmed_symbols + status.credit_symbols;
     backhaul.is_lagging = weights_.is_outrun(status.peer->id) ||
                           ((withholds_credit || status.has_own_queue) && weights_.has_long_delay(status.peer->id));
-    backhaul.has_slow_backlog = weights_.has_slow_backlog(status.peer->id);
     // A detour crosses the ground's network twice, and gains nothing if the node itself is slow.
     const bool has_slow_path = weights_.has_long_delay(status.peer->id) && !withholds_credit;
     forwarder_.set_detour_ports(port, has_slow_path ? list_detour_ports(status.peer->id) : std::vector<PortIndex>());
@@ -137,22 +136,15 @@ void StationNode::send_weights(const ReturnRoute& route, TimePoint now) {
 // slow node as failed, although the segments that it has not stored must then be sent again.
 bool StationNode::needs_bypass(PortIndex port, const Backhaul& backhaul) const {
   constexpr Duration kMaxDelay = 4s;
-  // Applies if another ground node's path to this one is congested too, so that detours cannot help.
-  constexpr Duration kMaxConfirmedDelay = 1500ms;
-  if (backhaul.has_slow_backlog) return true;
-  if (!backhaul.is_lagging) return false;
   const NodeId node = get_ports().get_status(port).peer->id;
+  if (weights_.has_slow_backlog(node)) return true;
+  if (!backhaul.is_lagging) return false;
   // Another node would wait for the same store.
   if (backhaul.is_store_bound && !weights_.has_slow_writes(node)) return false;
-  const auto reports_congestion = [&](const auto& entry) {
-    const auto peer = entry.second.peers.find(node);
-    return peer != entry.second.peers.end() && !peer->second;
-  };
   // The symbols in flight occupy the buffer too, and the other links stop when its send memory is used up.
   const std::size_t held_symbols =
       forwarder_.get_queued_symbols(port) + get_ports().get_status(port).unconfirmed_symbols;
-  return backhaul.delay > kMaxDelay || held_symbols > relay_buffer_symbols_ / 2 ||
-         (backhaul.delay > kMaxConfirmedDelay && std::ranges::any_of(backhauls_, reports_congestion));
+  return backhaul.delay > kMaxDelay || held_symbols > relay_buffer_symbols_ / 2;
 }
 
 void StationNode::update_path_states(TimePoint now) {

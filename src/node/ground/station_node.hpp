@@ -29,7 +29,6 @@ class StationNode final : public MeshNode {
     Duration delay{};
     std::uint64_t released_symbols = 0;
     bool is_lagging = false;  ///< The ground node or its path holds up its queue, and not the station's uplink.
-    bool has_slow_backlog = false;
     // From the ground node's report.
     bool has_no_store = false;
     bool is_leaving = false;

@@ -182,18 +182,22 @@ TEST(SlowGroundNodeTest, StartedStreamsOfASlowReceiverDoNotBlockTheStation) {
     EXPECT_LT(record.deliveries[row].acknowledged_s.value(), 4 + 17 + 5);
 }
 
-TEST(SlowGroundNodeTest, StationsThatBypassANodeAtDifferentTimesSplitNoStream) {
+TEST(SlowGroundNodeTest, StationsThatBypassANodeAtDifferentTimesCauseFewRepairs) {
   TestScenario scenario(1, 3, 3);
+  scenario.duration_s = kDurationSeconds;
   scenario.relay_buffer_bytes = 2 << 20;
-  // The last station carries so little that it would never bypass the node.
-  for (const std::size_t index : {0, 1, 2})
-    scenario.add_link(0, scenario.get_station(index), {index < 2 ? 20_mbps : 0.5_mbps, index < 2 ? 20ms : 1ms});
-  for (int index = 0; index < 9; ++index) scenario.add_file(0, 8'000'000, 0, fmt::format("t{}", index));
-  scenario.slow_faults = {{1, 1000, /*is_store=*/false, scenario.get_ground_node(0), {.receive_rate = 1_mbps}}};
-  const RunRecord record = Simulation(scenario, make_setup(scenario)).finish_run();
-  ASSERT_TRUE(has_kept_promises(record));
-  for (const Delivery& delivery : record.deliveries)
-    EXPECT_LT(delivery.acknowledged_s.value(), to_seconds(ByteCount{72'000'000} / 40_mbps) + 6);
+  for (const std::size_t index : {0, 1, 2}) scenario.add_link(0, scenario.get_station(index), {40_mbps / 3, 5ms, 0.01});
+  scenario.transfers = make_steady_scenario().transfers;
+  for (int index = 0; index < 6; ++index) scenario.add_file(0, 8'000'000, /*start_s=*/4, fmt::format("t{}", index));
+  scenario.slow_faults = {{5, 1000, /*is_store=*/false, scenario.get_ground_node(0), {.receive_rate = 1_mbps}}};
+  std::uint64_t repair_count = 0;
+  for (scenario.seed = 21; scenario.seed <= 22; ++scenario.seed) {
+    const RunRecord record = Simulation(scenario, make_setup(scenario)).finish_run();
+    ASSERT_TRUE(has_kept_promises(record));
+    repair_count += list_statistics(record, 0).back().sender.repair_symbols;
+  }
+  // It is 3,000 if all ground nodes demote the slow one, and 11,000 if each decides by its own queue.
+  EXPECT_LT(repair_count, 6000U);
 }
 
 TEST(SlowGroundNodeTest, SegmentsLeaveTheBacklogOfANodeWithSlowWrites) {
