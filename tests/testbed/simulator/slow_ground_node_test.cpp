@@ -187,7 +187,7 @@ TEST(SlowGroundNodeTest, StationsThatBypassANodeAtDifferentTimesCauseFewRepairs)
   scenario.duration_s = kDurationSeconds;
   scenario.relay_buffer_bytes = 2 << 20;
   for (const std::size_t index : {0, 1, 2}) scenario.add_link(0, scenario.get_station(index), {40_mbps / 3, 5ms, 0.01});
-  scenario.transfers = make_steady_scenario().transfers;
+  for (int index = 0; index < 10 * kDurationSeconds; ++index) scenario.add_file(0, 200'000, 0.1 * index);
   for (int index = 0; index < 6; ++index) scenario.add_file(0, 8'000'000, /*start_s=*/4, fmt::format("t{}", index));
   scenario.slow_faults = {{5, 1000, /*is_store=*/false, scenario.get_ground_node(0), {.receive_rate = 1_mbps}}};
   std::uint64_t repair_count = 0;
