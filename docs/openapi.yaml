@@ -242,7 +242,42 @@ paths:
       summary: Get the state of a ground node's delivery stores.
       responses:
         "200":
-          description: The array `stores`, with `location`, `unresolved_files`, and `id`, `generation` and `fault`, which may be null.
+          description: >-
+            `catalog`, and the array `stores`, with `location`, `state` (active, draining, retired or lost),
+            `unresolved_files`, and `id`, `generation` and `fault`, which may be null.
+          content: { application/json: { schema: { type: object } } }
+        default: { $ref: "#/components/responses/Error" }
+    post:
+      operationId: addStore
+      summary: Create a store for all ground nodes, or let a draining one take files again.
+      parameters:
+        - { name: location, in: query, required: true, description: "An absolute path or an s3:// URL.", schema: { type: string } }
+      responses:
+        "200": { description: The store's `index`., content: { application/json: { schema: { type: object } } } }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/stores/retire:
+    post:
+      operationId: retireStore
+      summary: Stop new files to a store, and retire it if it is empty.
+      parameters:
+        - { name: index, in: query, required: true, schema: { type: integer, minimum: 0 } }
+        - { name: lost, in: query, description: Give up the files of a store that no node can use., schema: { type: boolean, default: false } }
+      responses:
+        "200":
+          description: The store's `state`, and while that is draining, its `uploads` and its `releases` by tenant.
+          content: { application/json: { schema: { type: object } } }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/stores/losses:
+    get:
+      operationId: listLosses
+      summary: List the releases that a restored or lost store lacks.
+      parameters:
+        - { name: cursor, in: query, description: That of the previous page., schema: { type: integer, minimum: 0 } }
+      responses:
+        "200":
+          description: >-
+            `files`; `cursor`, which is null on the last page; `journal_gaps`, the entries whose files are unknown; and
+            `is_complete`, which is false during the search.
           content: { application/json: { schema: { type: object } } }
         default: { $ref: "#/components/responses/Error" }
   /v1/stores/adopt:
@@ -269,7 +304,7 @@ paths:
   /v1/stores/resolve:
     post:
       operationId: resolvePublication
-      summary: State whether a tenant has had a file of `unresolved_files`.
+      summary: State whether a tenant has had an unresolved or lost file.
       parameters:
         - { name: tenant, in: query, required: true, schema: { type: string } }
         - { name: file_id, in: query, required: true, schema: { type: string } }
@@ -475,6 +510,7 @@ paths:
       parameters:
         - { name: file_id, in: path, required: true, schema: { type: string } }
         - { name: tenant, in: query, required: true, schema: { type: string } }
+        - { name: check, in: query, description: Fail if its store is wrong or restored., schema: { type: boolean, default: false } }
       responses:
         "200":
           description: The release.
@@ -644,7 +680,8 @@ components:
         attempt: { type: string }
         path: { type: string }
         location: { type: string }
-        loss: { enum: [unresolved, lost] }
+        loss: { enum: [unresolved, lost, missing] }
+        store_retired: { type: boolean }
     FleetNode:
       type: object
       properties:

@@ -6,10 +6,9 @@ from collections.abc import Iterator
 
 import pytest
 from clock_offset import make_clock_environment
-from fleet_operator import Operator
 from local_fleet import PREVIOUS_BINARY, TENANT, LocalFleet, run_crossflow, wait_until
 from minio_server import BUCKET, MINIO_PROGRAM, MinioServer
-from test_store_identity import send_file, wait_for_fault, wait_for_receipt
+from test_store_identity import adopt_stores, send_file, wait_for_fault, wait_for_receipt
 from test_store_restore import assert_unresolved, needs_previous_release
 
 
@@ -81,14 +80,8 @@ def test_restored_bucket_gives_no_receipt_for_an_absent_file(fleet: LocalFleet, 
     send_file(fleet, "intact", "--wait")
     assert_unresolved(fleet, "scene")
     resolve_file(fleet, "scene", outcome)
-    if outcome == "published":
-        return wait_for_receipt(fleet, "scene")
-    source, path = fleet.nodes["source"], f"/v1/transfers/{TENANT}/scene"
-    wait_until(lambda: source.send_request("GET", path).json["state"] == "conflict")
-    operator = Operator(fleet)
-    operator.wait_for_nodes("source")
-    operator.run_command("resend", f"{TENANT}/scene", "--node", "source", "--file-id", "again")
-    wait_for_receipt(fleet, "again")
+    wait_for_receipt(fleet, "scene")
+    assert len(list_keys(minio, f"objects%2F{TENANT}%2Fscene")) == (outcome == "lost")
 
 
 @pytest.mark.parametrize("content", ["sc", "xxxxx"])
@@ -103,8 +96,9 @@ def test_restored_bucket_gives_no_receipt_for_a_damaged_object(fleet: LocalFleet
     fleet.start_nodes()
     assert_unresolved(fleet, "scene")
     resolve_file(fleet, "scene", "lost")
-    source, path = fleet.nodes["source"], f"/v1/transfers/{TENANT}/scene"
-    wait_until(lambda: source.send_request("GET", path).json["state"] == "conflict")
+    wait_for_receipt(fleet, "scene")
+    [new_key] = set(list_keys(minio, "objects")) - {key}
+    assert minio.send_request(f"{BUCKET}/{new_key}").endswith("scene")
 
 
 @pytest.mark.parametrize("is_copy", [False, True])
@@ -112,34 +106,22 @@ def test_removal_from_the_same_bucket_needs_no_operator(fleet: LocalFleet, minio
     if is_copy:
         release_and_remove(fleet, minio, "early")
         rewrite_keys(minio)
-        fleet.start_nodes()
-        wait_until(lambda: list_keys(minio, "copies"))
-        wait_for_next_second()
     release_and_remove(fleet, minio, "scene")
     fleet.start_nodes()
     send_file(fleet, "scene", "--wait")
     assert list_keys(minio, "objects") == []
 
 
-@pytest.mark.parametrize("clock_offset", ["+0", "+300"])
-def test_order_of_the_restore_and_a_fast_clock_prove_nothing(fleet: LocalFleet, minio: MinioServer,
-                                                             clock_offset: str) -> None:
+@pytest.mark.parametrize("clock_offset", ["+0", "+300", "-60"])
+def test_order_of_the_restore_and_a_wrong_clock_prove_nothing(fleet: LocalFleet, minio: MinioServer,
+                                                              clock_offset: str) -> None:
     fleet.nodes["ground"].environment |= make_clock_environment(clock_offset)
     release_and_remove(fleet, minio, "scene")
     rewrite_keys(minio)
     fleet.start_nodes()
-    wait_until(lambda: list_keys(minio, "copies"))
+    send_file(fleet, "later", "--wait")
     if clock_offset == "+0":
-        rewrite_keys(minio, "ledger")
-    assert_unresolved(fleet, "scene")
-
-
-def test_backup_of_a_bucket_without_an_origin_is_recognized(fleet: LocalFleet, minio: MinioServer) -> None:
-    fleet.nodes["ground"].environment |= make_clock_environment("-60")
-    release_and_remove(fleet, minio, "scene")
-    remove_keys(minio, "origin")
-    rewrite_keys(minio)
-    fleet.start_nodes()
+        rewrite_keys(minio, "journal")
     assert_unresolved(fleet, "scene")
 
 
@@ -166,32 +148,37 @@ def test_bucket_of_an_earlier_version_needs_no_operator(fleet: LocalFleet, minio
 
 def test_adopted_bucket_gives_no_receipt_for_an_absent_file(fleet: LocalFleet, minio: MinioServer) -> None:
     release_and_remove(fleet, minio, "scene")
-    remove_keys(minio, "history")
+    remove_keys(minio, "journal")
     ground = fleet.nodes["ground"]
     ground.start()
     wait_for_fault(ground, "store adopt")
-    wait_until(lambda: ground.send_request("POST", "/v1/stores/adopt").status == 200)
+    adopt_stores(ground)
     assert_unresolved(fleet, "scene")
 
 
-def test_running_node_waits_for_the_end_of_a_restore_but_not_of_a_repair(fleet: LocalFleet, minio: MinioServer) -> None:
-    release_and_remove(fleet, minio, "first")
+def test_running_node_refuses_a_bucket_until_the_end_of_its_restore(fleet: LocalFleet, minio: MinioServer) -> None:
+    fleet.start_nodes()
     ground = fleet.nodes["ground"]
-    ground.start()
-    copy_object(minio, ".crossflow/format", "format")
-    for index, is_restored in enumerate([False, True, False]):
-        send_file(fleet, f"scene-{index}", "--wait")
-        remove_keys(minio, "format")
-        wait_for_fault(ground, "format has disappeared")
-        if is_restored:
-            rewrite_keys(minio, "origin")
-        copy_object(minio, "format", ".crossflow/format")
-        wait_until(lambda: "format has disappeared" not in str(ground.get_faults()))
-        assert ("restart the node once the restore is complete" in str(ground.get_faults())) == is_restored
-        if is_restored:
-            ground.stop()
-            ground.start()
-    send_file(fleet, "last", "--wait")
+    send_file(fleet, "before", "--wait")
+    keys = sorted(list_keys(minio), key=lambda key: "/journal/" in key)
+    for key in keys:
+        copy_object(minio, key, f"backup/{key}")
+    remove_keys(minio, "format")
+    wait_for_fault(ground, "holds no delivery store")
+    send_file(fleet, "during")
+    # The open session may have journaled an outcome meanwhile.
+    for key in set(list_keys(minio)) - set(keys):
+        copy_object(minio, key, f"backup/{key}")
+        keys.append(key)
+    remove_keys(minio, "")
+    for key in keys:
+        if "/journal/" in key and not list_keys(minio, "journal"):
+            wait_for_fault(ground, "has no intact .crossflow/journal")
+            assert fleet.nodes["source"].get_report()["spool"]["files"] == 1
+        copy_object(minio, f"backup/{key}", key)
+    wait_for_receipt(fleet, "during")
+    send_file(fleet, "before", "--wait")
+    assert len(list_keys(minio, "objects")) == 2
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a tenant's removal leaves the same state")

@@ -11,7 +11,8 @@ from audit.catalog_run import copy_database, record_catalog_run
 from audit.checks import find_violations
 from local_fleet import BINARY, TENANT, run_crossflow, wait_until
 from postgres_server import PostgresServer
-from test_catalog_recovery import Site, adopt_stores, remove_database
+from test_catalog_recovery import Site, remove_database
+from test_store_identity import adopt_stores
 from test_tenant_delivery import TenantFixture, read_tree
 
 
@@ -243,17 +244,3 @@ def test_restores_leave_one_copy_of_a_file_in_its_destination(site):
         site.send_file(f"new-{index}")
     site.run_releases("deliver", "--to", "inbox")
     assert sorted(read_tree(site.inbox).values()) == ["new-0", "new-1", "new-2", "new-3", "scene"]
-
-
-@pytest.mark.xfail(strict=True, reason="a rebuild reads only the journal")
-def test_rebuild_from_a_damaged_journal_reports_the_file_that_it_omits(site):
-    site.send_file("scene")
-    site.ground.stop()
-    [entry] = site.directory.glob("store/.crossflow/journal/*/2")
-    entry.write_bytes(entry.read_bytes()[:-1])
-    remove_database(site)
-    site.ground.start()
-    adopt_stores(site.ground)
-    site.send_file("new")
-    command = [BINARY, "releases", "verify", "--ca", "keys/ca.crt", "--store", "store"]
-    assert "scene" in subprocess.run(command, cwd=site.directory, capture_output=True, text=True).stdout

@@ -3,17 +3,16 @@
 import random
 import shutil
 import signal
-import sqlite3
 import subprocess
 import threading
 import time
 from collections import Counter
-from contextlib import closing, contextmanager
-from pathlib import Path
+from contextlib import contextmanager
 
 import pytest
 from local_fleet import TENANT, link_nodes, run_crossflow, wait_until
 from postgres_server import PostgresServer
+from test_store_identity import adopt_stores, copy_database
 
 SEGMENT_BYTES = 5 << 20
 
@@ -110,11 +109,6 @@ def sqlite_site(fleet):
     return Site(fleet, fleet.directory / "catalog.db")
 
 
-def copy_database(source, target):
-    with closing(sqlite3.connect(source)) as reader, closing(sqlite3.connect(target)) as writer:
-        reader.backup(writer)
-
-
 def remove_database(fleet):
     for path in fleet.directory.glob("catalog.db*"):
         path.unlink()
@@ -146,11 +140,6 @@ def test_restored_catalog_regains_its_files_from_the_stores(fleet, sqlite_site, 
         if backup_precedes_start:
             site.wait_for_fault(site.grounds[0], "or with a later state of it")
             adopt_stores(site.grounds[0])
-
-
-def adopt_stores(ground):
-    """A node refuses the command until it has had a link."""
-    wait_until(lambda: ground.send_request("POST", "/v1/stores/adopt").status == 200, interval_s=0.5)
 
 
 def test_lost_catalog_is_rebuilt_only_by_a_command(fleet, sqlite_site):
@@ -330,5 +319,3 @@ def test_node_without_its_volume_cannot_replace_the_store_of_the_others(fleet, s
     with site.run_load():
         site.wait_for_fault(site.grounds[1], "holds no delivery store")
         wait_for_refused_adoption(site.grounds[1])
-
-

@@ -10,7 +10,7 @@ import pytest
 
 from local_fleet import BINARY, TENANT, LocalFleet, wait_until
 from minio_server import BUCKET, MinioServer
-from test_bucket_restore import list_keys, minio, remove_keys, resolve_file, rewrite_keys
+from test_bucket_restore import list_keys, minio, resolve_file, rewrite_keys
 from test_store_identity import send_file, wait_for_receipt
 from test_store_restore import assert_unresolved
 from test_tenant_delivery import ProxyHandler
@@ -61,34 +61,35 @@ def test_status_does_not_verify_a_repaired_object(fleet: LocalFleet, minio: Mini
     assert_unresolved(fleet, "scene")
     for node in fleet.nodes.values():
         node.stop()
-    remove_keys(minio, "batches")  # The collector verifies the files that these records name.
     replace_object(minio, key, "scene")
     ground = fleet.nodes["ground"]
     ground.start()
     wait_until(lambda: ground.send_request("GET", "/v1/stores").json["stores"][0].get("id"))
     result = subprocess.run([BINARY, "status", "--socket", ground.socket_path, f"{TENANT}/scene"], capture_output=True)
     assert result.returncode in (0, 5), result.stderr
-    # A successful verification removes the marker.
-    assert any(key.endswith(".scene.unresolved") for key in list_keys(minio, "ledger"))
+    wait_until(lambda: "publication" in ground.get_faults())
+    assert b"acknowledged" not in result.stdout
 
 
-def test_unreadable_origin_gives_no_receipt_for_a_damaged_object(fleet: LocalFleet, minio: MinioServer,
+def test_unreadable_format_gives_no_receipt_for_a_damaged_object(fleet: LocalFleet, minio: MinioServer,
                                                                  store_proxy: ThreadingHTTPServer) -> None:
-    key, source = restore_damaged_object(fleet, minio), fleet.nodes["source"]
+    restore_damaged_object(fleet, minio)
+    source = fleet.nodes["source"]
     send_file(fleet, "scene")
-    downloaded = threading.Event()
+    refusals = []
 
-    def refuse_origin(request: ProxyHandler) -> tuple[int, str] | None:
-        if request.command == "GET" and request.path.endswith(key):
-            downloaded.set()
-        return (403, "AccessDenied") if request.path.endswith("/origin") else None
+    def refuse_copy_id(request: ProxyHandler) -> tuple[int, str] | None:
+        if request.command != "HEAD" or not request.path.endswith("/format"):
+            return None
+        refusals.append(request.path)
+        return 403, "AccessDenied"
 
     def is_acknowledged() -> bool:
         return source.send_request("GET", f"/v1/transfers/{TENANT}/scene").json["state"] == "acknowledged"
 
-    store_proxy.select_error = refuse_origin
+    store_proxy.select_error = refuse_copy_id
     fleet.start_nodes()
-    wait_until(lambda: downloaded.is_set() or is_acknowledged())
+    wait_until(lambda: len(refusals) >= 2 or is_acknowledged())
     assert not is_acknowledged()
     store_proxy.select_error = lambda request: None
     assert_unresolved(fleet, "scene")

@@ -8,6 +8,7 @@ import subprocess
 import pytest
 from local_fleet import TENANT, LocalFleet, wait_until
 from test_store_identity import send_file
+from test_unresolved_releases import remove_saved_reports
 from unix_users import can_run
 
 FIFREEZE = 0xC0045877
@@ -30,10 +31,9 @@ def test_ground_status_writes_nothing_to_a_frozen_store(fleet: LocalFleet, is_co
     send_file(fleet, "scene", "--wait")
     for node in fleet.nodes.values():
         node.stop()
-    # Without the satellite's reports, only the ledger can answer.
-    (fleet.directory / "ground/telemetry.1").unlink(missing_ok=True)
-    script = 'cd "$0"; rm -rf .crossflow/commands/telemetry.1; '
-    script += "echo copy > .crossflow/origin" if is_copy else f"rm -r {TENANT}/scene"
+    remove_saved_reports(fleet)
+    script = 'cd "$0"; '
+    script += "cp .crossflow/format copy; mv copy .crossflow/format" if is_copy else f"rm -r {TENANT}/scene"
     script += f"; truncate --size 1 {TENANT}/scene/*" if is_truncated else ""
     subprocess.run([*prefix, "sh", "-ec", script, fleet.store_directory], check=True)
     ground.start()

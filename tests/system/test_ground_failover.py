@@ -3,7 +3,12 @@
 import os
 import time
 
-from local_fleet import TENANT, LocalFleet, link_nodes, wait_until
+import pytest
+from local_fleet import TENANT, LocalFleet, Node, link_nodes, wait_until
+
+
+def wait_for_open_stores(ground: Node) -> None:
+    wait_until(lambda: all(store["id"] for store in ground.send_request("GET", "/v1/stores").json["stores"]))
 
 
 def test_files_avoid_a_ground_node_until_its_store_works_again(fleet: LocalFleet) -> None:
@@ -36,7 +41,7 @@ def test_store_that_cannot_be_opened_counts_as_a_store_error(fleet: LocalFleet) 
     assert "unmounted" in ground.read_log_events("store_errors")[0]["error"]
 
 
-def test_one_failed_store_of_two_delays_only_its_own_files(fleet: LocalFleet) -> None:
+def test_one_failed_store_of_two_delays_no_file(fleet: LocalFleet) -> None:
     volume, mount_point = fleet.directory / "volume", fleet.directory / "mount"
     volume.mkdir()
     mount_point.symlink_to(volume)
@@ -45,22 +50,21 @@ def test_one_failed_store_of_two_delays_only_its_own_files(fleet: LocalFleet) ->
     link_nodes(source, station, 200)
     link_nodes(station, ground, 200)
     fleet.start_nodes()
+    wait_for_open_stores(ground)
 
     mount_point.unlink()
     file_count = 30
     for _ in range(file_count):
         assert source.send_request("POST", f"/v1/transfers?tenant={TENANT}", b"pixels").status == 201
-    wait_until(lambda: sum(ground.get_report()["receiver"][counter]
-                           for counter in ("released_files", "deferred_segments")) == file_count)
-    counters = ground.get_report()["receiver"]
-    assert (counters["failed_stores"], counters["store_backlog_bytes"]) == (1, 0)
-
-    mount_point.symlink_to(volume)
     wait_until(lambda: source.get_report()["sender"]["open_transfers"] == 0, timeout_s=40)
-    assert sum(len(list(store.glob(f"{TENANT}/*"))) for store in (fleet.store_directory, volume)) == file_count
+    assert len(list(fleet.store_directory.glob(f"{TENANT}/*"))) == file_count
+    wait_until(lambda: list(ground.get_faults()) == ["store 1"])
+    mount_point.symlink_to(volume)
+    wait_until(lambda: not ground.get_faults())
 
 
-def test_blocked_calls_to_two_stores_do_not_delay_the_third(fleet: LocalFleet) -> None:
+@pytest.mark.parametrize("is_restart", [False, True])
+def test_blocked_calls_to_two_stores_do_not_delay_the_third(fleet: LocalFleet, is_restart: bool) -> None:
     volumes = [fleet.directory / name for name in ("second", "third")]
     for volume in volumes:
         volume.mkdir()
@@ -69,21 +73,25 @@ def test_blocked_calls_to_two_stores_do_not_delay_the_third(fleet: LocalFleet) -
     link_nodes(source, station, 200)
     link_nodes(station, ground, 200)
     fleet.start_nodes()
+    wait_for_open_stores(ground)
+    if is_restart:
+        ground.stop()
 
-    # The read of a ledger record blocks while that is a FIFO without a writer.
-    file_ids = range(90)
-    fifos = [volume / f".crossflow/ledger/{TENANT}/{file_id}.json" for volume in volumes for file_id in file_ids]
+    # Each check of a store, and so each new session, reads this record. That blocks while it is a FIFO.
+    fifos = [volume / ".crossflow/format" for volume in volumes]
     for fifo in fifos:
-        fifo.parent.mkdir(parents=True, exist_ok=True)
+        fifo.rename(fifo.with_name("saved-format"))
         os.mkfifo(fifo)
+    file_ids = range(90)
     try:
+        fleet.start_nodes()
         for file_id in file_ids:
             assert source.send_request("POST", f"/v1/transfers?tenant={TENANT}&file_id={file_id}", b"x").status == 201
             time.sleep(0.05)  # Separate jobs for the files occupy every thread that their store may use.
-        first_store_file_count = 21  # By the hash of the IDs.
-        wait_until(lambda: source.get_report()["sender"]["acknowledged_files"] == first_store_file_count, timeout_s=20)
+        wait_until(lambda: source.get_report()["sender"]["acknowledged_files"] == len(file_ids), timeout_s=20)
     finally:
         for fifo in fifos:
             with open(fifo, "r+b", buffering=0):
-                fifo.unlink()
-    wait_until(lambda: source.get_report()["sender"]["acknowledged_files"] == len(file_ids), timeout_s=40)
+                fifo.with_name("saved-format").rename(fifo)
+    wait_until(lambda: not ground.get_faults())
+    assert sum(len(list(store.glob(f"{TENANT}/*"))) for store in (fleet.store_directory, *volumes)) == len(file_ids)

@@ -23,7 +23,7 @@ def test_group_loses_the_access_that_its_id_had_on_another_host(fleet: LocalFlee
         _, group_id = grant_access(fleet, fleet.store_directory)
     (fleet.directory / "etc").rename(fleet.directory / "previous-etc")
     assert grant_access(fleet, fleet.store_directory)[1] == group_id
-    for directory in ".", ".crossflow/ledger", ".crossflow/log", ".crossflow/log-chains":
+    for directory in ".", ".crossflow/log":
         for tenant in TENANT, OTHER_TENANT:
             command = [*get_user_prefix(USER_ID, group_id), "ls", fleet.store_directory / directory / tenant]
             assert (subprocess.run(command, capture_output=True).returncode == 0) == (tenant == TENANT), command

@@ -1,93 +1,52 @@
-"""A restore brings a file back after its satellite's query has made it unresolved, and the file is then removed."""
+"""A restore brings a file back after its satellite's query has made it unresolved, or after its resolution."""
 
 import re
 import shutil
-import time
 from pathlib import Path
 
 import pytest
 from local_fleet import TENANT, LocalFleet, wait_until
-from minio_server import BUCKET, MinioServer
-from test_bucket_restore import copy_object, list_keys, minio, remove_keys, rewrite_keys
-from test_store_identity import send_file, wait_for_receipt
+from minio_server import MinioServer
+from test_bucket_restore import copy_object, list_keys, minio, remove_keys, resolve_file, rewrite_keys
+from test_store_identity import replace_store_with_copy, run_store_command, send_file, wait_for_receipt
 from test_store_restore import assert_unresolved
 from test_unresolved_releases import assert_published, run_reader
 
 __all__ = ["minio"]
 
 
-def deliver_and_remove(fleet: LocalFleet) -> None:
+def deliver_files(fleet: LocalFleet, *options: str, exit_code: int = 0) -> dict[str, str]:
+    """Returns the content of the destination by name."""
     output_directory = fleet.directory / "output"
     output_directory.mkdir(exist_ok=True)
+    run_reader(fleet, "releases", "deliver", "--tenant", TENANT, "--to", output_directory, *options,
+               exit_code=exit_code)
+    return {path.name: path.read_text() for path in output_directory.glob("[!.]*")}
+
+
+def deliver_and_remove(fleet: LocalFleet) -> None:
     for _ in range(2):
-        run_reader(fleet, "releases", "deliver", "--tenant", TENANT, "--to", output_directory, "--remove-after", "0s")
-
-
-def deliver_late_restored_file(fleet: LocalFleet) -> None:
-    """Leaves the ground node stopped, so that it has not seen the file return."""
-    fleet.add_chain()
-    fleet.start_nodes()
-    send_file(fleet, "scene", "--wait")
-    fleet.nodes["ground"].stop()
-    original = fleet.store_directory.rename(fleet.directory / "original")
-    shutil.copytree(original, fleet.store_directory, ignore=lambda *_: ["scene"])
-    fleet.start_nodes()
-    send_file(fleet, "present", "--wait")
-    assert_unresolved(fleet, "scene")
-    fleet.nodes["ground"].stop()
-    release_directory = fleet.store_directory / TENANT / "scene"
-    shutil.copytree(original / TENANT / "scene", release_directory)
-    deliver_and_remove(fleet)
-    assert not release_directory.exists()
+        deliver_files(fleet, "--remove-after", "0s")
 
 
 def assert_acknowledged_without_an_operator(fleet: LocalFleet) -> None:
     fleet.start_nodes()
+    send_file(fleet, "scene")
     source, ground, path = fleet.nodes["source"], fleet.nodes["ground"], f"/v1/transfers/{TENANT}/scene"
     wait_until(lambda: "publication" in ground.get_faults()
                or source.send_request("GET", path).json["state"] == "acknowledged")
     assert "publication" not in ground.get_faults()
 
 
-def test_late_restored_file_stays_published_after_its_delivery(fleet: LocalFleet) -> None:
-    deliver_late_restored_file(fleet)
-    assert_published(fleet, "present", "scene")
-
-
-def test_late_restored_file_stays_published_after_a_later_query(fleet: LocalFleet) -> None:
-    deliver_late_restored_file(fleet)
-    assert_acknowledged_without_an_operator(fleet)
-    assert_published(fleet, "present", "scene")
-
-
-@pytest.mark.parametrize("is_intact", [False, True])
-def test_removal_from_a_restored_store_proves_only_an_intact_file(fleet: LocalFleet, is_intact: bool) -> None:
-    fleet.add_chain()
+def release_and_stop(fleet: LocalFleet) -> None:
     fleet.start_nodes()
     send_file(fleet, "scene", "--wait")
     fleet.nodes["ground"].stop()
-    (fleet.directory / "output").mkdir()
-    run_reader(fleet, "releases", "deliver", "--tenant", TENANT, "--to", fleet.directory / "output")
-    shutil.copytree(fleet.store_directory.rename(fleet.directory / "original"), fleet.store_directory)
-    release_directory = fleet.store_directory / TENANT / "scene"
-    if not is_intact:
-        (release_directory / "scene").write_text("SCENE")
-    deliver_and_remove(fleet)
-    assert not release_directory.exists()
-    if is_intact:
-        send_file(fleet, "scene")
-        return assert_acknowledged_without_an_operator(fleet)
-    fleet.start_nodes()
-    assert_unresolved(fleet, "scene")
 
 
-@pytest.mark.parametrize("has_receipt", [False, True])
-def test_late_restored_object_stays_published_after_its_removal(fleet: LocalFleet, minio: MinioServer,
-                                                                has_receipt: bool) -> None:
-    ground = fleet.nodes["ground"]
-    fleet.start_nodes()
-    send_file(fleet, "scene", "--wait")
-    ground.stop()
+def restore_without_object(fleet: LocalFleet, minio: MinioServer) -> str:
+    """Releases "scene", moves its object to the key "backup", and makes it unresolved. Returns its own key."""
+    release_and_stop(fleet)
     [key] = list_keys(minio, "objects")
     copy_object(minio, key, "backup")
     remove_keys(minio, "objects")
@@ -95,57 +54,72 @@ def test_late_restored_object_stays_published_after_its_removal(fleet: LocalFlee
     fleet.start_nodes()
     send_file(fleet, "present", "--wait")
     assert_unresolved(fleet, "scene")
-    if has_receipt:
-        copy_object(minio, "backup", key)
-        wait_for_receipt(fleet, "scene")
-        remove_keys(minio, "objects")
-    else:
-        ground.stop()
-        copy_object(minio, "backup", key)
-        deliver_and_remove(fleet)
-    assert key not in list_keys(minio, "objects")
-    assert_published(fleet, "present", "scene")
-    if has_receipt:
-        wait_until(lambda: "publication" not in ground.get_faults())
-    else:
-        assert_acknowledged_without_an_operator(fleet)
+    return key
 
 
-def test_removal_of_an_absent_object_from_a_restored_bucket_proves_nothing(fleet: LocalFleet,
-                                                                           minio: MinioServer) -> None:
+def test_late_restored_file_stays_until_it_is_verified_and_delivered(fleet: LocalFleet) -> None:
+    fleet.add_chain()
+    release_and_stop(fleet)
+    replace_store_with_copy(fleet, "scene")
     fleet.start_nodes()
-    send_file(fleet, "scene", "--wait")
+    send_file(fleet, "present", "--wait")
+    assert_unresolved(fleet, "scene")
     fleet.nodes["ground"].stop()
-    (fleet.directory / "output").mkdir()
-    run_reader(fleet, "releases", "deliver", "--tenant", TENANT, "--to", fleet.directory / "output")
-    remove_keys(minio, "objects")
-    rewrite_keys(minio)
+    release_directory = fleet.store_directory / TENANT / "scene"
+    shutil.copytree(fleet.directory / "original" / TENANT / "scene", release_directory)
+    assert "scene" not in deliver_files(fleet, "--remove-after", "0s", exit_code=1)
+    fleet.start_nodes()
+    wait_for_receipt(fleet, "scene")
     deliver_and_remove(fleet)
+    assert not release_directory.exists() and deliver_files(fleet)["scene"] == "scene"
+    wait_until(lambda: "publication" not in fleet.nodes["ground"].get_faults())
+    assert_acknowledged_without_an_operator(fleet)
+    assert_published(fleet, "present", "scene")
+
+
+def test_late_restored_object_stays_published_after_its_removal(fleet: LocalFleet, minio: MinioServer) -> None:
+    copy_object(minio, "backup", restore_without_object(fleet, minio))
+    wait_for_receipt(fleet, "scene")
+    assert "has no unresolved" in run_store_command(fleet.nodes["ground"], "resolve", "--as", "lost", f"{TENANT}/scene",
+                                                    exit_code=6).stderr
+    remove_keys(minio, "objects")
+    assert_published(fleet, "present", "scene")
+    wait_until(lambda: "publication" not in fleet.nodes["ground"].get_faults())
+    assert_acknowledged_without_an_operator(fleet)
+
+
+@pytest.mark.parametrize("has_early_delivery", [False, True])
+def test_resolution_as_lost_is_final_although_the_object_returns(fleet: LocalFleet, minio: MinioServer,
+                                                                 has_early_delivery: bool) -> None:
+    key = restore_without_object(fleet, minio)
+    fleet.nodes["source"].stop()  # The contact ends.
+    resolve_file(fleet, "scene", "lost")
+    if has_early_delivery:
+        deliver_files(fleet)
+    copy_object(minio, "backup", key)
+    assert "scene" not in deliver_files(fleet)
+    assert_published(fleet, "present")
+    fleet.start_nodes()
+    wait_for_receipt(fleet, "scene")
+    assert len(list_keys(minio, f"objects%2F{TENANT}%2Fscene")) == 2  # The receipt is for a new release.
+    assert deliver_files(fleet) == {"present": "present", "scene": "scene"}
+
+
+@pytest.mark.parametrize("is_delivered", [False, True])
+def test_only_a_delivery_proves_a_damaged_restored_file(fleet: LocalFleet, is_delivered: bool) -> None:
+    fleet.add_chain()
+    release_and_stop(fleet)
+    if is_delivered:
+        deliver_files(fleet)
+    replace_store_with_copy(fleet)
+    (fleet.store_directory / TENANT / "scene/scene").write_text("SCENE")
+    if is_delivered:
+        deliver_and_remove(fleet)
+        assert deliver_files(fleet) == {"scene": "scene"}
+        return assert_acknowledged_without_an_operator(fleet)
+    assert deliver_files(fleet, "--remove-after", "0s", exit_code=1) == {}
     fleet.start_nodes()
     assert_unresolved(fleet, "scene")
-
-
-def test_removal_of_a_release_after_the_restore_of_a_bucket_adds_no_record(fleet: LocalFleet,
-                                                                           minio: MinioServer) -> None:
-    fleet.start_nodes()
-    send_file(fleet, "first", "--wait")
-    fleet.nodes["ground"].stop()
-    rewrite_keys(minio)
-    fleet.start_nodes()
-    send_file(fleet, "second", "--wait")
-    time.sleep(2)  # Last-Modified has a resolution of 1 s.
-    send_file(fleet, "scene", "--wait")
-    fleet.nodes["ground"].stop()
-    # A ground node proves its own commits during its first minute in a copy.
-    for key in list_keys(minio, "ledger"):
-        if "/.scene." in key and key.endswith(".copy"):
-            minio.send_request(f"{BUCKET}/{key}", "--request", "DELETE")
-    keys = [key for key in list_keys(minio, "ledger") if "scene" in key]
-    deliver_and_remove(fleet)
-    assert list_keys(minio, "objects") == []
-    assert [key for key in list_keys(minio, "ledger") if "scene" in key] == keys
-    send_file(fleet, "scene")
-    assert_acknowledged_without_an_operator(fleet)
 
 
 def count_read_bytes() -> int:
@@ -153,7 +127,6 @@ def count_read_bytes() -> int:
     return int(re.findall(r"rchar: (\d+)", Path("/proc/self/io").read_text())[0])
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the hash proves that a restored file is intact")
 def test_removal_from_a_restored_directory_reads_no_content(fleet: LocalFleet) -> None:
     size_bytes = 16 << 20
     source = fleet.add_chain(rate_mbps=200)
@@ -161,9 +134,10 @@ def test_removal_from_a_restored_directory_reads_no_content(fleet: LocalFleet) -
     (fleet.directory / "large").write_bytes(bytes(size_bytes))
     source.send_files("--wait", fleet.directory / "large")
     fleet.nodes["ground"].stop()
-    (fleet.directory / "output").mkdir()
-    run_reader(fleet, "releases", "deliver", "--tenant", TENANT, "--to", fleet.directory / "output")
-    shutil.copytree(fleet.store_directory.rename(fleet.directory / "original"), fleet.store_directory)
+    deliver_files(fleet)
+    replace_store_with_copy(fleet)
     start_bytes = count_read_bytes()
-    deliver_and_remove(fleet)
+    run_reader(fleet, "releases", "deliver", "--tenant", TENANT, "--to", fleet.directory / "output", "--remove-after",
+               "0s")
     assert count_read_bytes() - start_bytes < size_bytes
+    assert not list(fleet.store_directory.glob(f"{TENANT}/*"))

@@ -2,38 +2,12 @@
 
 import os
 import re
-import shutil
 import signal
 import subprocess
 
 import pytest
 from local_fleet import REPOSITORY, TENANT, LocalFleet, run_crossflow, wait_until
-from test_store_identity import list_released_ids, send_file, wait_for_fault, wait_for_receipt
-
-
-def read_log_text(fleet: LocalFleet) -> str:
-    return "".join(path.read_text() for path in fleet.store_directory.glob(f".crossflow/log/{TENANT}/*"))
-
-
-@pytest.mark.parametrize("is_running", [False, True])
-def test_restored_log_gets_the_releases_that_only_the_ledger_has(fleet: LocalFleet, is_running: bool) -> None:
-    fleet.add_chain()
-    fleet.start_nodes()
-    ground = fleet.nodes["ground"]
-    send_file(fleet, "early", "--wait")
-    wait_until(lambda: len(list(fleet.store_directory.glob(".crossflow/log-chains/.imported-*"))) == 2)
-    backup = fleet.directory / "backup"
-    shutil.copytree(fleet.store_directory / ".crossflow/log", backup / ".crossflow/log")
-    send_file(fleet, "late", "--wait")
-    assert ground.process
-    ground.process.send_signal(signal.SIGSTOP) if is_running else ground.stop()
-    shutil.copytree(fleet.store_directory, backup, ignore=shutil.ignore_patterns("log"), dirs_exist_ok=True)
-    fleet.store_directory.rename(fleet.directory / "original")
-    backup.rename(fleet.store_directory)
-    ground.process.send_signal(signal.SIGCONT) if is_running else ground.start()
-    wait_until(lambda: '"late"' in read_log_text(fleet))
-    send_file(fleet, "later", "--wait")
-    assert [read_log_text(fleet).count(f'"file_id":"{name}"') for name in ("early", "late", "later")] == [1, 1, 1]
+from test_store_identity import adopt_stores, list_released_ids, send_file, wait_for_fault, wait_for_receipt
 
 
 def test_documented_backup_that_overlaps_a_release_needs_an_adoption(fleet: LocalFleet) -> None:
@@ -54,7 +28,7 @@ def test_documented_backup_that_overlaps_a_release_needs_an_adoption(fleet: Loca
         subprocess.run(["tar", "--acls", "-xf", archive], cwd=fleet.store_directory, check=True)
     ground.start()
     wait_for_fault(ground, "store adopt")
-    wait_until(lambda: ground.send_request("POST", "/v1/stores/adopt").status == 200)
+    adopt_stores(ground)
     send_file(fleet, "later", "--wait")
     assert list_released_ids(fleet.store_directory) == {"early", "late", "later"}
     run_crossflow("releases", "verify", "--store", fleet.store_directory, "--ca", fleet.directory / "keys/ca.crt")
@@ -68,7 +42,7 @@ def test_one_archive_of_several_operands_holds_no_partial_release(fleet: LocalFl
     send_file(fleet, "early", "--wait")
     content = os.urandom(15_000_000).hex()
     source.send_files("--file-id", "scene", "-", input=content)
-    wait_until(lambda: list(fleet.store_directory.glob(".crossflow/progress/*/scene.*")))
+    wait_until(lambda: list(fleet.store_directory.glob(".crossflow/staging/*/scene.*/0.*")))
     assert source.process
     source.process.send_signal(signal.SIGSTOP)
     (fleet.store_directory / "padding").write_bytes(b"padding" * 1_000_000)

@@ -1,11 +1,10 @@
 """A ground node's `status` of a released file whose content has changed."""
 
-import shutil
 import subprocess
 
-import pytest
 from local_fleet import BINARY, TENANT, LocalFleet, wait_until
-from test_store_identity import send_file
+from test_store_identity import replace_store_with_copy, send_file
+from test_unresolved_releases import remove_saved_reports
 
 
 def is_acknowledged_after_a_change(fleet: LocalFleet, content: str, is_restored: bool) -> bool:
@@ -16,11 +15,9 @@ def is_acknowledged_after_a_change(fleet: LocalFleet, content: str, is_restored:
     transfer = send_file(fleet, "scene", "--wait")
     for node in fleet.nodes.values():
         node.stop()
-    # Without the satellite's reports, only the ledger can answer.
-    (fleet.directory / "ground/telemetry.1").unlink(missing_ok=True)
-    shutil.rmtree(fleet.store_directory / ".crossflow/commands/telemetry.1", ignore_errors=True)
+    remove_saved_reports(fleet)
     if is_restored:
-        shutil.copytree(fleet.store_directory.rename(fleet.directory / "original"), fleet.store_directory)
+        replace_store_with_copy(fleet)
     fleet.get_release_path(transfer).write_text(content)
     ground.start()
     wait_until(lambda: ground.send_request("GET", "/v1/stores").json["stores"][0].get("id"))
@@ -37,6 +34,5 @@ def test_file_that_its_tenant_has_truncated_stays_acknowledged(fleet: LocalFleet
     assert is_acknowledged_after_a_change(fleet, "sc", is_restored=False)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="status compares only the size")
 def test_damaged_restored_file_of_the_right_size_is_not_acknowledged(fleet: LocalFleet) -> None:
     assert not is_acknowledged_after_a_change(fleet, "xxxxx", is_restored=True)

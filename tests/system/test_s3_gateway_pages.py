@@ -46,7 +46,7 @@ def test_page_instead_of_a_deletion_skips_no_removal(site, proxy, page_count):
         fleet.nodes["ground"].settings["store"] = {"locations": [f"s3://{BUCKET}"]}
         fleet.start_nodes()
         source.send_files("--wait", "-", input="x")
-    for _ in range(2):
-        run_crossflow("releases", "deliver", "--store", f"s3://{BUCKET}", "--tenant", TENANT, "--to", site.inbox,
-                      "--remove-after", "0s")
+        for _ in range(2):
+            run_crossflow("releases", "deliver", "--store", f"s3://{BUCKET}", "--tenant", TENANT, "--to", site.inbox,
+                          "--remove-after", "0s")
     assert "/objects/" not in proxy.minio.send_request(f"{BUCKET}?list-type=2")

@@ -1,8 +1,12 @@
 """Real ground nodes with missing, wrong, restored and incomplete stores."""
 
+import itertools
 import json
 import shutil
 import signal
+import sqlite3
+import subprocess
+from contextlib import closing
 from pathlib import Path
 from typing import Any
 
@@ -24,6 +28,41 @@ def wait_for_fault(node: Node, text: str) -> None:
 
 def list_released_ids(store_directory: Path) -> set[str]:
     return {path.name for path in store_directory.glob(f"{TENANT}/*")}
+
+
+def wait_for_link(node: Node) -> None:
+    wait_until(lambda: any(port["peer"] for port in node.get_report()["ports"]))
+
+
+def adopt_stores(ground: Node) -> None:
+    """A node refuses the command until it has had a link."""
+    wait_until(lambda: ground.send_request("POST", "/v1/stores/adopt").status == 200, interval_s=0.5)
+
+
+def run_store_command(node: Node, *arguments: Any, **options: Any) -> subprocess.CompletedProcess[str]:
+    return run_crossflow("store", *arguments, "--socket", node.socket_path, **options)
+
+
+def copy_store(source: Path, target: Path) -> Path:
+    subprocess.run(["cp", "--archive", source, target], check=True)  # A tombstone can be a device node.
+    return target
+
+
+def replace_store_with_copy(fleet: LocalFleet, *omitted_ids: str) -> None:
+    """As the restore of a backup that has the whole journal. The store is moved to "original"."""
+    copy_store(fleet.store_directory.rename(fleet.directory / "original"), fleet.store_directory)
+    for file_id in omitted_ids:
+        shutil.rmtree(fleet.store_directory / TENANT / file_id)
+
+
+def copy_database(source: Path, target: Path) -> None:
+    with closing(sqlite3.connect(source)) as reader, closing(sqlite3.connect(target)) as writer:
+        reader.backup(writer)
+
+
+def remove_catalog(fleet: LocalFleet) -> None:
+    for path in fleet.directory.glob("catalog-*"):
+        path.unlink()
 
 
 def test_node_without_its_store_directory_runs_until_it_appears(fleet: LocalFleet) -> None:
@@ -55,13 +94,16 @@ def test_station_avoids_new_ground_node_with_another_store(fleet: LocalFleet) ->
 
 
 @pytest.mark.parametrize("intact_node", ["ground", "station", "source"])
-def test_any_node_remembers_enough_to_detect_a_restored_store(fleet: LocalFleet, intact_node: str) -> None:
+def test_any_node_remembers_enough_to_detect_a_restored_store_and_catalog(fleet: LocalFleet, intact_node: str) -> None:
+    fleet.catalog = "sqlite"
     fleet.add_chain()
     fleet.start_nodes()
     memory_path = fleet.directory / intact_node / "fleet/stores.1"
     wait_until(memory_path.exists)
     initial_memory = memory_path.read_bytes()
-    backup_directory = shutil.copytree(fleet.store_directory, fleet.directory / "backup")
+    backup_directory = copy_store(fleet.store_directory, fleet.directory / "backup")
+    catalog_path = fleet.get_catalog_path()
+    copy_database(catalog_path, fleet.directory / "backup.sqlite")
     send_file(fleet, "lost", "--wait")
     wait_until(lambda: memory_path.read_bytes() != initial_memory)
     for name, node in fleet.nodes.items():
@@ -70,58 +112,64 @@ def test_any_node_remembers_enough_to_detect_a_restored_store(fleet: LocalFleet,
             shutil.rmtree(fleet.directory / name / "fleet", ignore_errors=True)
     shutil.rmtree(fleet.store_directory)
     backup_directory.rename(fleet.store_directory)
+    remove_catalog(fleet)
+    (fleet.directory / "backup.sqlite").rename(catalog_path)
     fleet.start_nodes()
 
     ground = fleet.nodes["ground"]
     wait_for_fault(ground, "older than the fleet's receipts")
     assert "FAULT" in run_crossflow("store", "show", "--socket", ground.socket_path).stdout
     send_file(fleet, "replacement", "--replaces", "lost")
-    assert "Adopted" in run_crossflow("store", "adopt", "--socket", ground.socket_path).stdout
+    wait_for_link(ground)
+    result = run_store_command(ground, "adopt")
+    assert "Adopted" in result.stdout and "the catalog omits its files" in result.stderr
     wait_for_receipt(fleet, "replacement")
     listing = run_crossflow("releases", "list", "--json", "--store", fleet.store_directory)
     assert json.loads(listing.stdout)["metadata"] == {"crossflow.replaces": "lost"}
-    assert "was adopted at" in listing.stderr
+    assert "omits the files of lost journal entries" in listing.stderr
 
 
-def test_one_unmounted_store_of_two_delays_only_its_own_files(fleet: LocalFleet) -> None:
+def test_one_unmounted_store_of_two_delays_no_new_file(fleet: LocalFleet) -> None:
     fleet.add_chain()
     ground = fleet.nodes["ground"]
     second_store = fleet.directory / "second"
     second_store.mkdir()
     ground.settings["store"]["locations"].append(second_store)
     fleet.start_nodes()
-    for index in range(8):
-        send_file(fleet, f"old-{index}", "--wait")
-    assert list_released_ids(second_store)
+    numbers = itertools.count()
+    while not list_released_ids(second_store):
+        send_file(fleet, f"old-{next(numbers)}", "--wait")
+    [old_id] = list_released_ids(second_store)
     ground.stop()
     shutil.rmtree(fleet.directory / "ground/fleet")
     volume = second_store.rename(fleet.directory / "unmounted")
     second_store.mkdir()
     ground.start()
-    wait_for_fault(ground, "is not the store")
+    wait_for_fault(ground, "holds no delivery store")
 
-    file_ids = {f"new-{index}" for index in range(8)}
-    for file_id in file_ids:
-        send_file(fleet, file_id)
-    wait_until(lambda: list_released_ids(fleet.store_directory) & file_ids)
-    assert not list_released_ids(second_store)
-    second_store.rename(fleet.directory / "mount-point")
+    send_file(fleet, old_id)
+    for index in range(8):
+        send_file(fleet, f"new-{index}", "--wait")
+    assert list(second_store.iterdir()) == []
+    assert fleet.nodes["source"].get_report()["spool"]["files"] == 1
     volume.rename(second_store)
-    for file_id in file_ids:
-        wait_for_receipt(fleet, file_id)
-    assert list_released_ids(second_store) & file_ids
+    wait_for_receipt(fleet, old_id)
+    assert old_id not in list_released_ids(fleet.store_directory)
+    while len(list_released_ids(second_store)) == 1:
+        send_file(fleet, f"later-{next(numbers)}", "--wait")
 
 
-def test_lost_ledger_record_is_reported_until_it_is_restored(fleet: LocalFleet) -> None:
+def test_lost_journal_entry_is_reported_until_it_is_restored(fleet: LocalFleet) -> None:
     fleet.add_chain()
     fleet.start_nodes()
-    for file_id in "first", "second":
-        send_file(fleet, file_id, "--wait")
-    record_path = fleet.store_directory / f".crossflow/ledger/{TENANT}/second.json"
-    backup_path = record_path.rename(fleet.directory / "second.json")
-    wait_for_fault(fleet.nodes["ground"], f"lost the record of {TENANT}/second")
-    for command in ["list"], ["list", "--tenant", TENANT, "second"], ["verify", "--ca", "keys/ca.crt"]:
-        result = run_crossflow("releases", *command, "--store", "store", cwd=fleet.directory, exit_code=1)
-        assert f"LOST: the ledger record of {TENANT}/second" in result.stderr
-    backup_path.rename(record_path)
-    send_file(fleet, "third", "--wait")
+    send_file(fleet, "first", "--wait")
+    fleet.nodes["ground"].stop()
+    [session] = fleet.store_directory.glob(".crossflow/journal/*")
+    entry_path = max(session.glob("[0-9]*"))
+    backup_path = entry_path.rename(fleet.directory / "entry")
+    fleet.start_nodes()
+    send_file(fleet, "second")
+    wait_for_fault(fleet.nodes["ground"], f"has no intact {entry_path.relative_to(fleet.store_directory)}")
+    assert list_released_ids(fleet.store_directory) == {"first"}
+    backup_path.rename(entry_path)
+    wait_for_receipt(fleet, "second")

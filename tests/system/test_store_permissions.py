@@ -61,11 +61,11 @@ def test_node_in_a_user_namespace_releases_within_a_quota_project(fleet):
     fleet.start_nodes()
     send_file(fleet, "first", "--wait")
     store_path = f"/proc/{ground.process.pid}/root{fleet.store_directory}"
-    for name in TENANT, f".crossflow/staging/{TENANT}":
+    for name in TENANT, f".crossflow/publishing/{TENANT}":
         subprocess.run(["xfs_io", "-c", "chproj 7", "-c", "chattr +P", f"{store_path}/{name}"], check=True)
     send_file(fleet, "scene", "--wait", "--timeout", "40")
     assert os.listdir(f"{store_path}/{TENANT}/scene") == ["scene"]
-    wait_until(lambda: not os.listdir(f"{store_path}/.crossflow/staging/{TENANT}"))
+    wait_until(lambda: not os.listdir(f"{store_path}/.crossflow/publishing/{TENANT}"))
 
 
 @needs_other_users

@@ -7,7 +7,8 @@ import time
 
 import pytest
 from local_fleet import PREVIOUS_BINARY, TENANT, LocalFleet, create_fleet, link_nodes, run_crossflow, wait_until
-from test_store_identity import list_released_ids, send_file, wait_for_fault, wait_for_receipt
+from test_store_identity import (adopt_stores, list_released_ids, replace_store_with_copy, send_file, wait_for_fault,
+                                 wait_for_receipt)
 from unix_users import can_run
 
 needs_previous_release = pytest.mark.skipif(not PREVIOUS_BINARY.exists(), reason="run scripts/build-released.sh")
@@ -18,17 +19,21 @@ def assert_unresolved(fleet: LocalFleet, file_id: str) -> None:
     source, ground = fleet.nodes["source"], fleet.nodes["ground"]
     send_file(fleet, file_id)
     command = "status", "--json", f"{TENANT}/{file_id}"
-    wait_until(lambda: "publication" in ground.get_faults() or '"acknowledged"' in source.run_client(*command).stdout)
-    assert "publication" in ground.get_faults()
+
+    def has_fault() -> bool:
+        return any(component.startswith("publication") for component in ground.get_faults())
+
+    wait_until(lambda: has_fault() or '"acknowledged"' in source.run_client(*command).stdout)
+    assert has_fault()
 
 
 def test_descriptor_of_a_staging_directory_does_not_reach_the_release(fleet: LocalFleet) -> None:
-    fleet.add_chain()
+    source = fleet.add_chain()
     fleet.start_nodes()
     tenant_path = fleet.store_directory / TENANT
-    tenant_path.touch()  # Keeps the committed file in the staging area.
-    transfer = send_file(fleet, "scene")
-    wait_until((fleet.store_directory / f".crossflow/ledger/{TENANT}/scene.json").exists)
+    tenant_path.touch()  # Keeps the file in the staging area.
+    [transfer] = source.send_files("--file-id", "scene", "-", input="x" * 9_000_000)
+    wait_until(lambda: list(fleet.store_directory.glob(".crossflow/staging/*/*/content")))
     [staging_path] = fleet.store_directory.glob(".crossflow/staging/*/*")
     descriptor = os.open(staging_path, os.O_DIRECTORY)
     try:
@@ -38,7 +43,7 @@ def test_descriptor_of_a_staging_directory_does_not_reach_the_release(fleet: Loc
             os.unlink(name, dir_fd=descriptor)
     finally:
         os.close(descriptor)
-    assert fleet.get_release_path(transfer).exists()
+    assert fleet.get_release_path(transfer).stat().st_size == 9_000_000
     assert fleet.get_release_path(transfer).stat().st_nlink == 1
 
 
@@ -50,9 +55,7 @@ def test_restored_proof_gives_no_receipt_for_an_absent_file(fleet: LocalFleet) -
     for file_id in file_ids:
         send_file(fleet, file_id, "--wait")
     ground.stop()
-    backup = shutil.copytree(fleet.store_directory, fleet.directory / "backup", ignore=lambda *_: file_ids[1:])
-    shutil.rmtree(fleet.store_directory)
-    backup.rename(fleet.store_directory)
+    replace_store_with_copy(fleet, *file_ids[1:])
     ground.start()
 
     for file_id in file_ids:
@@ -85,13 +88,14 @@ def test_restore_by_rsync_gives_no_receipt_for_an_absent_file(fleet: LocalFleet)
     fleet.add_chain()
     fleet.start_nodes()
     send_file(fleet, "scene", "--wait")
+    wait_until(lambda: not list(fleet.store_directory.glob(".crossflow/publishing/*/*")))  # The journal is complete.
     backup = fleet.directory / "backup"
     command = ["rsync", "-aH", "--delete"]
     result = subprocess.run([*command, f"--exclude=/{TENANT}/scene", f"{fleet.store_directory}/", backup])
     assert result.returncode in (0, 24)  # 24: a file has vanished.
     # rsync compares whole seconds.
-    backup_time = (backup / ".crossflow/origin").stat().st_mtime
-    wait_until(lambda: (fleet.store_directory / ".crossflow/origin").stat().st_mtime > backup_time + 1, 30)
+    backup_time = (backup / ".crossflow/format").stat().st_mtime
+    wait_until(lambda: (fleet.store_directory / ".crossflow/format").stat().st_mtime > backup_time + 1, 30)
     fleet.nodes["ground"].stop()
     subprocess.run([*command, f"{backup}/", fleet.store_directory], check=True)
     fleet.start_nodes()
@@ -115,8 +119,9 @@ def test_resolution_continues_after_an_error(fleet: LocalFleet) -> None:
     fleet.add_chain()
     fleet.start_nodes()
     send_file(fleet, "scene", "--wait")
-    shutil.rmtree(fleet.store_directory / TENANT / "scene")
-    next(fleet.store_directory.glob(".crossflow/ledger/*/.scene.*.published")).unlink()
+    fleet.nodes["ground"].stop()
+    replace_store_with_copy(fleet, "scene")
+    fleet.start_nodes()
     assert_unresolved(fleet, "scene")
     command = "store", "resolve", "--socket", fleet.nodes["ground"].socket_path, "--as", "lost"
     result = run_crossflow(*command, f"{TENANT}/absent", f"{TENANT}/scene", exit_code=6)
@@ -137,7 +142,7 @@ def test_adopted_restore_in_place_gives_no_receipt_for_an_absent_file(fleet: Loc
     subprocess.run(["rm", "-rf", *set(fleet.store_directory.glob(".crossflow/**/*")) - backup_paths], check=True)
     ground.start()
     wait_for_fault(ground, "store adopt")
-    wait_until(lambda: ground.send_request("POST", "/v1/stores/adopt").status == 200)
+    adopt_stores(ground)
     assert_unresolved(fleet, "scene")
 
 
@@ -198,25 +203,28 @@ def test_file_is_released_within_the_quota_project_of_its_tenant(fleet: LocalFle
     fleet.start_nodes()
     send_file(fleet, "first", "--wait")
     assert ground.process
-    for name in TENANT, f".crossflow/staging/{TENANT}":
+    for name in TENANT, f".crossflow/publishing/{TENANT}":
         path = f"/proc/{ground.process.pid}/root{fleet.store_directory}/{name}"
         subprocess.run(["xfs_io", "-c", "chproj 7", "-c", "chattr +P", path], check=True)
     send_file(fleet, "scene", "--wait", "--timeout", "40")
+    fleet.nodes["source"].send_files("--wait", "--timeout", "40", "-", input="x" * 9_000_000)
 
 
 def test_fleet_without_a_store_refuses_that_of_another_fleet(fleet: LocalFleet) -> None:
+    """The other fleet's catalog is on the same machine."""
     with create_fleet() as other_fleet:
+        other_fleet.catalog = fleet.catalog
         other_fleet.add_chain()
         other_fleet.start_nodes()
         send_file(other_fleet, "foreign", "--wait")
         other_fleet.nodes["ground"].stop()
         other_fleet.store_directory.rename(fleet.store_directory)
-    fleet.add_chain()
-    fleet.start_nodes()
-    ground = fleet.nodes["ground"]
-    send_file(fleet, "scene")
-    wait_until(lambda: "store" in ground.get_faults() or "scene" in list_released_ids(fleet.store_directory))
-    assert list_released_ids(fleet.store_directory) == {"foreign"}
-    wait_for_fault(ground, "no ground node of this fleet")
-    wait_until(lambda: ground.send_request("POST", "/v1/stores/adopt").status == 200)
-    wait_for_receipt(fleet, "scene")
+        fleet.add_chain()
+        fleet.start_nodes()
+        ground = fleet.nodes["ground"]
+        send_file(fleet, "scene")
+        wait_until(lambda: "store" in ground.get_faults() or "scene" in list_released_ids(fleet.store_directory))
+        assert list_released_ids(fleet.store_directory) == {"foreign"}
+        wait_for_fault(ground, "another fleet's" if fleet.catalog == "sqlite" else "no ground node of this fleet")
+        adopt_stores(ground)
+        wait_for_receipt(fleet, "scene")

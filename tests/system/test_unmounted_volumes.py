@@ -112,7 +112,7 @@ def test_ground_node_follows_its_store_to_another_volume(fleet, has_second_mount
         ground.settings["store"] = {"locations": [fleet.directory / "srv/volume/store"]}
         ground.command_prefix = host.prefix
         ground.start()
-        wait_until((fleet.directory / "disk/store/.crossflow/identity/current").exists)
+        wait_until(lambda: ground.send_request("GET", "/v1/stores").json["stores"][0]["id"])
         shutil.copytree(fleet.directory / "disk", fleet.directory / "next", ignore=shutil.ignore_patterns("temporary"))
         host.unmount_volume()
         host.mount_volume("next")

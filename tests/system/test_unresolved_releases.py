@@ -2,8 +2,9 @@
 
 import json
 import os
-import shutil
+import sqlite3
 import subprocess
+from contextlib import closing
 from typing import Any
 
 import pytest
@@ -11,7 +12,7 @@ from clock_offset import make_clock_environment
 from local_fleet import BINARY, TENANT, LocalFleet, run_crossflow, wait_until
 from minio_server import MinioServer
 from test_bucket_restore import list_keys, minio, release_and_remove, remove_keys, resolve_file, rewrite_keys
-from test_store_identity import send_file, wait_for_fault, wait_for_receipt
+from test_store_identity import adopt_stores, replace_store_with_copy, send_file, wait_for_fault, wait_for_receipt
 from test_store_restore import assert_unresolved
 
 __all__ = ["minio"]
@@ -30,15 +31,24 @@ def assert_published(fleet: LocalFleet, *file_ids: str) -> None:
     assert json.loads(run_reader(fleet, "usage", "--json").stdout)["file_count"] == len(file_ids)
 
 
+def remove_saved_reports(fleet: LocalFleet) -> None:
+    """A stopped ground node has saved the satellites' reports, which answer a query before the ledger does."""
+    (fleet.directory / "ground/telemetry.1").unlink(missing_ok=True)
+    statement = "DELETE FROM documents WHERE name LIKE '%telemetry%'"
+    if fleet.catalog != "sqlite":
+        subprocess.run(["psql", "--command", statement, fleet.catalog], check=True, capture_output=True)
+        return
+    with closing(sqlite3.connect(fleet.get_catalog_path())) as catalog, catalog:
+        catalog.execute(statement)
+
+
 def is_acknowledged_on_ground(fleet: LocalFleet, file_id: str) -> bool:
     """Restarts the ground node without its satellite, so that only the ledger answers."""
     ground = fleet.nodes["ground"]
     for node in fleet.nodes.values():
         if node.process:
             node.stop()
-    # The saved table can hold an earlier report of the satellite, which precedes the ledger.
-    for path in (fleet.directory / "ground").rglob("telemetry.1"):
-        path.unlink()
+    remove_saved_reports(fleet)
     ground.start()
     fleet.nodes["station"].start()
 
@@ -64,8 +74,7 @@ def test_unresolved_or_lost_file_is_not_published(fleet: LocalFleet, request: py
         for file_id in "taken", "scene":
             send_file(fleet, file_id, "--wait")
         fleet.nodes["ground"].stop()
-        original = fleet.store_directory.rename(fleet.directory / "original")
-        shutil.copytree(original, fleet.store_directory, ignore=lambda *_: ["taken", "scene"])
+        replace_store_with_copy(fleet, "taken", "scene")
     fleet.start_nodes()
     send_file(fleet, "present", "--wait")
     assert not is_acknowledged_on_ground(fleet, "scene")
@@ -79,8 +88,6 @@ def test_unresolved_or_lost_file_is_not_published(fleet: LocalFleet, request: py
     assert is_acknowledged_on_ground(fleet, "scene") == (outcome == "published")
     if outcome == "lost":
         assert_published(fleet, "present", "taken")
-        if is_bucket:
-            return
         fleet.start_nodes()
         wait_for_receipt(fleet, "scene")
     assert_published(fleet, "present", "taken", "scene")
@@ -97,6 +104,7 @@ def test_delivery_skips_a_lost_object(fleet: LocalFleet, minio: MinioServer, is_
     command = "releases", "deliver", "--tenant", TENANT, "--to", output_directory, "--remove-after", "0s"
     if is_queued:
         assert "unresolved" in run_reader(fleet, *command, exit_code=1).stderr
+    fleet.nodes["source"].run_client("cancel", "--discard", f"{TENANT}/scene")
     resolve_file(fleet, "scene", "lost")
     send_file(fleet, "again", "--wait")
     for _ in range(2):
@@ -127,8 +135,7 @@ def test_release_in_a_restored_bucket_needs_no_operator_despite_a_slow_clock(fle
     assert_unresolved(fleet, "scene")
 
 
-def test_file_that_is_unresolved_during_the_import_of_the_log_is_listed_later(fleet: LocalFleet,
-                                                                              minio: MinioServer) -> None:
+def test_file_that_is_unresolved_during_an_adoption_is_listed_later(fleet: LocalFleet, minio: MinioServer) -> None:
     release_and_remove(fleet, minio, "scene")
     rewrite_keys(minio)
     fleet.start_nodes()
@@ -136,12 +143,10 @@ def test_file_that_is_unresolved_during_the_import_of_the_log_is_listed_later(fl
     assert_unresolved(fleet, "scene")
     ground = fleet.nodes["ground"]
     ground.stop()
-    for prefix in "history", "log":
-        remove_keys(minio, prefix)
+    remove_keys(minio, "journal")
     ground.start()
     wait_for_fault(ground, "store adopt")
-    wait_until(lambda: ground.send_request("POST", "/v1/stores/adopt").status == 200)
-    wait_until(lambda: list_keys(minio, f"log%2F{TENANT}"))
+    adopt_stores(ground)
     wait_until(lambda: "publication" in ground.get_faults())
     resolve_file(fleet, "scene", "published")
     wait_for_receipt(fleet, "scene")

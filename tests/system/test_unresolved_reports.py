@@ -1,10 +1,8 @@
 """Which requests make a file of a restored store unresolved, and for how long the ground node reports it."""
 
-import shutil
-
 from fleet_operator import Operator
 from local_fleet import TENANT, LocalFleet, wait_until
-from test_store_identity import send_file
+from test_store_identity import replace_store_with_copy, send_file
 from test_store_restore import assert_unresolved
 from test_unresolved_releases import assert_published
 
@@ -14,8 +12,7 @@ def restore_without_taken_file(fleet: LocalFleet) -> None:
     fleet.start_nodes()
     send_file(fleet, "scene", "--wait")
     fleet.nodes["ground"].stop()
-    original = fleet.store_directory.rename(fleet.directory / "original")
-    shutil.copytree(original, fleet.store_directory, ignore=lambda *_: ["scene"])
+    replace_store_with_copy(fleet, "scene")
     fleet.start_nodes()
     send_file(fleet, "present", "--wait")
 

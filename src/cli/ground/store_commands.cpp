@@ -1,3 +1,4 @@
+#include <filesystem>
 #include <nlohmann/json.hpp>
 
 #include "api/client/http_client.hpp"
@@ -12,12 +13,14 @@ namespace {
 
 using Json = nlohmann::json;
 
-constexpr Duration kTimeout = 120s;
+constexpr Duration kTimeout = 330s;  // The node gives up a call after five minutes.
 
 struct StoreOptions {
   FleetOptions fleet;
   std::optional<std::size_t> index;
   bool may_create = false;
+  bool is_lost = false;
+  std::string location;
   std::string outcome;
   std::vector<std::string> files;
   std::string configuration_path;
@@ -34,18 +37,79 @@ Result<std::string> show_stores(const StoreOptions& options) {
   ASSIGN_OR_RETURN(std::string response, HttpClient(options.fleet.socket_path, kTimeout).send_get("/v1/stores"));
   if (options.fleet.prints_json) return response;
   ASSIGN_OR_RETURN(const Json stores, parse_array_field(response, "stores"));
-  std::string output;
+  std::string output = fmt::format("catalog: {}\n", Json::parse(response).value("catalog", ""));
   for (std::size_t index = 0; index < stores.size(); ++index) {
     const Json& store = stores[index];
     std::string state = "opening";
     if (store.at("id").is_string())
       state = fmt::format("ID {}, generation {}", store.value("id", ""), store.at("generation").dump());
+    if (const std::string use = store.value("state", "active"); use != "active") state += ", " + use;
     if (store.at("fault").is_string()) state = "FAULT: " + store.value("fault", "");
     output += fmt::format("store {} at {}: {}\n", index, store.value("location", ""), state);
     for (const Json& file : store.value("unresolved_files", Json::array()))
       output += fmt::format("  unresolved: {}/{}\n", file.value("tenant", ""), file.value("file_id", ""));
   }
   return output;
+}
+
+Result<std::string> add_store(const StoreOptions& options) {
+  std::string location = options.location;
+  std::error_code error;
+  if (location.find("://") == std::string::npos) location = std::filesystem::absolute(location, error);
+  ASSIGN_OR_RETURN(std::string response, HttpClient(options.fleet.socket_path, kTimeout)
+                                             .send_post("/v1/stores?location=" + encode_url_component(location)));
+  if (options.fleet.prints_json) return response;
+  return fmt::format("Store {} at {} takes files\n", Json::parse(response).at("index").dump(), location);
+}
+
+Result<std::string> retire_store(const StoreOptions& options) {
+  const std::string target = fmt::format("/v1/stores/retire?index={}&lost={}", options.index.value(), options.is_lost);
+  ASSIGN_OR_RETURN(const std::string response, HttpClient(options.fleet.socket_path, kTimeout).send_post(target));
+  const Json answer = Json::parse(response);
+  if (options.fleet.prints_json) fmt::print("{}", response);
+  if (answer.at("state") == "draining") {
+    std::string counts;
+    for (const auto& [tenant, count] : answer.at("releases").items())
+      counts += fmt::format("{} files of {}, ", count.dump(), tenant);
+    return make_error(
+        ErrorCode::Unavailable,
+        "store {} takes no new file, but holds {}{} uploads; repeat the command once they are taken or delivered",
+        *options.index, counts, answer.at("uploads").dump());
+  }
+  if (options.fleet.prints_json) return "";
+  return fmt::format("Store {} is {}\n", *options.index,
+                     answer.at("state") == "lost" ? "given up; 'crossflow store lost' lists its files" : "retired");
+}
+
+/// Prints the lost files if `prints_files`, and what is unknown in any case. Returns the number of files.
+Result<std::size_t> report_losses(const StoreOptions& options, bool prints_files) {
+  std::size_t count = 0;
+  for (Json cursor = 0;;) {
+    ASSIGN_OR_RETURN(
+        const std::string response,
+        HttpClient(options.fleet.socket_path, kTimeout).send_get("/v1/stores/losses?cursor=" + cursor.dump()));
+    ASSIGN_OR_RETURN(const Json files, parse_array_field(response, "files"));
+    count += files.size();
+    for (const Json& file : prints_files ? files : Json::array())
+      fmt::print("{}\n",
+                 options.fleet.prints_json ? file.dump() : file.value("tenant", "") + "/" + file.value("file_id", ""));
+    const Json page = Json::parse(response);
+    cursor = page.at("cursor");
+    if (!cursor.is_null()) continue;
+    for (const Json& gap : page.at("journal_gaps")) {
+      fmt::print(stderr,
+                 "crossflow: warning: {} is missing or damaged, so the catalog omits its files, and their IDs can be "
+                 "released again\n",
+                 gap.get<std::string>());
+    }
+    if (page.at("is_complete") == true) return count;
+    return make_error(ErrorCode::Unavailable,
+                      "the search for lost files has not ended; repeat 'crossflow store lost' later");
+  }
+}
+
+Result<std::string> list_losses(const StoreOptions& options) {
+  return report_losses(options, /*prints_files=*/true).map([](std::size_t) { return std::string(); });
 }
 
 Result<std::string> adopt_stores(const StoreOptions& options) {
@@ -57,9 +121,10 @@ Result<std::string> adopt_stores(const StoreOptions& options) {
   if (locations.empty()) return "No store needs an adoption.\n";
   std::string output;
   for (const Json& location : locations) output += fmt::format("Adopted {}\n", location.get<std::string>());
-  return output +
-         "File IDs that the ledger lacks can be released again. Run 'crossflow releases verify', and send lost files "
-         "with 'crossflow send --replaces'.\n";
+  if (const std::size_t count = report_losses(options, /*prints_files=*/false).value_or(0); count > 0)
+    output += fmt::format(
+        "{} releases are lost, unless their tenants had taken them; 'crossflow store lost' lists them\n", count);
+  return output;
 }
 
 Result<std::string> skip_stores(const StoreOptions& options) {
@@ -100,7 +165,7 @@ Result<std::string> resolve_publications(const StoreOptions& options) {
 }  // namespace
 
 void add_store_commands(CLI::App& app, int& exit_code) {
-  CLI::App* const store = app.add_subcommand("store", "Show, adopt or repair the delivery stores of a ground node");
+  CLI::App* const store = app.add_subcommand("store", "Show, add, retire or repair the delivery stores");
   store->require_subcommand(1);
   const auto options = std::make_shared<StoreOptions>();
   const auto add_command = [&](const char* name, const char* description, auto run) {
@@ -112,16 +177,22 @@ void add_store_commands(CLI::App& app, int& exit_code) {
   };
 
   add_command("show", "Show the identity or the fault of each store", show_stores);
+  add_command("add", "Create a store in an empty location that every ground node can reach", add_store)
+      ->add_option("location", options->location, "A directory, or s3://BUCKET[/PREFIX]")
+      ->required();
+  CLI::App* const retire =
+      add_command("retire", "Stop new files to a store, and retire it once it is empty", retire_store);
+  retire->add_option("index", options->index, "The store's number in 'show'")->required();
+  retire->add_flag("--lost", options->is_lost, "Give up the files of a store that is gone for good");
+  add_command("lost", "List the releases that a restored or lost store lacks", list_losses);
   CLI::App* const adopt = add_command("adopt", "Make a restored, incomplete or new store the fleet's", adopt_stores);
   adopt->add_option("--index", options->index, "Only this entry of store.locations, from 0");
   adopt->add_flag("--create", options->may_create, "Also accept a new, empty store");
   add_command("skip", "State that the catalog has lost nothing, so that it need not wait for failed stores",
               skip_stores);
-  CLI::App* const resolve =
-      add_command("resolve", "State whether tenants have had the files that 'show' lists", resolve_publications);
-  resolve
-      ->add_option("--as", options->outcome,
-                   "'published' acknowledges each file; 'lost' delivers it again, or on S3 allows 'fleet resend'")
+  CLI::App* const resolve = add_command(
+      "resolve", "State whether tenants have had the files that 'show' or 'lost' lists", resolve_publications);
+  resolve->add_option("--as", options->outcome, "'published' acknowledges each file; 'lost' lets it be delivered again")
       ->required()
       ->check(CLI::IsMember({"published", "lost"}));
   resolve->add_option("file", options->files, "TENANT/FILE_ID")->required();

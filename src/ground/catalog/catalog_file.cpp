@@ -47,8 +47,8 @@ std::string get_default_path(const std::string& state_directory, const BlobStore
 /// Forwards each call to the file that was found last.
 class DefaultCatalog final : public Database {
  public:
-  DefaultCatalog(std::string default_path, std::vector<CatalogLocation> locations)
-      : default_path_(std::move(default_path)), locations_(std::move(locations)) {}
+  DefaultCatalog(std::string default_path, const CatalogSettings& settings)
+      : default_path_(std::move(default_path)), fleet_id_(settings.fleet_id), locations_(settings.locations) {}
 
   TransactionResult run_write(const Statements& statements) override { return get_file()->run_write(statements); }
   Result<StatementResults> run_read(const Statements& statements) override { return get_file()->run_read(statements); }
@@ -70,7 +70,7 @@ class DefaultCatalog final : public Database {
       const std::optional<std::string> path = read_catalog_pointer(*location.store).value_or(std::nullopt);
       if (!path || !path->starts_with('/')) continue;
       ASSIGN_OR_RETURN(const bool exists, has_file(*path));
-      if (exists) return select_file(*path).map([] { return true; });
+      if (exists && !is_foreign(*path)) return select_file(*path).map([] { return true; });
     }
     return false;
   }
@@ -89,12 +89,21 @@ class DefaultCatalog final : public Database {
   }
 
  private:
+  /// This node's commands and reports must not reach the catalog of another fleet on the same machine.
+  [[nodiscard]] bool is_foreign(const std::string& path) const {
+    const auto rows = open_database(path, DatabaseAccess::Read).and_then([&](const auto& database) {
+      return database->read_rows({"SELECT 1 FROM catalog_state WHERE fleet_id NOT IN ('', $1)", {fleet_id_}});
+    });
+    return rows && !rows->empty();
+  }
+
   [[nodiscard]] std::shared_ptr<Database> get_file() const {
     const std::lock_guard lock(mutex_);
     return file_;
   }
 
   const std::string default_path_;
+  const std::string fleet_id_;
   const std::vector<CatalogLocation> locations_;
   mutable std::mutex mutex_;
   std::shared_ptr<Database> file_;
@@ -112,7 +121,7 @@ Result<> use_catalog_file(CatalogSettings& settings, const std::string& path) {
 Result<> use_default_catalog_file(CatalogSettings& settings, const std::string& state_directory) {
   if (settings.locations.empty()) return make_error(ErrorCode::InvalidArgument, "store.locations is empty");
   const std::string path = get_default_path(state_directory, *settings.locations[0].store);
-  const auto catalog = std::make_shared<DefaultCatalog>(path, settings.locations);
+  const auto catalog = std::make_shared<DefaultCatalog>(path, settings);
   settings.database = catalog;
   settings.find_database = std::bind_front(&DefaultCatalog::find_file, catalog);
   settings.create_database = std::bind_front(&DefaultCatalog::create_default_file, catalog);

@@ -3,12 +3,15 @@
 #include <numeric>
 #include <utility>
 
+#include "ground/catalog/archives.hpp"
 #include "ground/catalog/session_closer.hpp"
 
 namespace crossflow {
 namespace {
 
 constexpr std::size_t kMaxSightingCount = 10'000;
+/// Only a closed session gets an archive.
+constexpr Duration kMaxSessionDuration = 1h;
 
 /// Returns a result with the error `error`, if there is one.
 Result<> to_result(const std::optional<Error>& error) { return error ? tl::make_unexpected(*error) : Result<>(); }
@@ -23,8 +26,7 @@ CatalogGuard::CatalogGuard(const CatalogSettings& settings, TransactionGroup& tr
       transactions_(transactions),
       selector_(selector),
       node_(node),
-      slots_(settings.locations.size()),
-      recovery_(database_, settings.locations, derive_seed(seed, 0)),
+      recovery_(database_, locations_, settings.fleet_id, derive_seed(seed, 0)),
       random_(derive_seed(seed, 1)) {}
 
 void CatalogGuard::set_known_stores(const KnownStores& known, bool is_urgent, WallTime now) {
@@ -50,19 +52,25 @@ KnownStores CatalogGuard::get_announcement() const {
 CatalogReport CatalogGuard::get_report() const {
   const std::lock_guard lock(mutex_);
   CatalogReport report{.fault = fault_};
-  for (std::size_t index = 0; index < slots_.size(); ++index) {
+  for (std::size_t index = 0; index < (state_ ? state_->stores.size() : locations_.size()); ++index) {
     const bool is_open = state_ && !is_conflict(slots_[index].fault);
-    report.stores.push_back({settings_.locations[index].store->get_location(),
-                             is_open ? std::optional(state_->stores[index].identity) : std::nullopt,
-                             slots_[index].fault});
+    report.stores.push_back({.location = locations_[index].store->get_location(),
+                             .identity = is_open ? std::optional(state_->stores[index].identity) : std::nullopt,
+                             .fault = slots_[index].fault,
+                             .use = state_ ? state_->stores[index].use : StoreUse::Active});
   }
-  for (const auto& [index, key] : unresolved_files_) report.stores.at(index).unresolved_files.push_back(key);
+  for (const auto& [index, key] : unresolved_files_) {
+    if (index < report.stores.size()) report.stores[index].unresolved_files.push_back(key);
+  }
   return report;
 }
 
 bool CatalogGuard::is_closed() const {
   const std::lock_guard lock(mutex_);
-  return fault_ || std::ranges::all_of(slots_, [](const Slot& slot) { return is_conflict(slot.fault); });
+  const auto is_open = [this](const StoreRow& row) {
+    return row.is_in_service() && !is_conflict(slots_[row.identity.index].fault);
+  };
+  return fault_ || (state_ && std::ranges::none_of(state_->stores, is_open));
 }
 
 bool CatalogGuard::has_store_fault() const {
@@ -83,13 +91,13 @@ Error CatalogGuard::record_store_error(std::size_t store_index, const Error& err
   if (error.code != ErrorCode::Conflict) return error;
   set_store_fault(store_index, tl::make_unexpected(error));
   return {ErrorCode::Unavailable,
-          fmt::format("store {}: {}", settings_.locations[store_index].store->get_location(), error.message)};
+          fmt::format("store {}: {}", locations_[store_index].store->get_location(), error.message)};
 }
 
 Result<> CatalogGuard::get_store_status(std::size_t store_index) const {
   const std::lock_guard lock(mutex_);
   if (!is_conflict(slots_[store_index].fault)) return {};
-  return make_error(ErrorCode::Unavailable, "store {}: {}", settings_.locations[store_index].store->get_location(),
+  return make_error(ErrorCode::Unavailable, "store {}: {}", locations_[store_index].store->get_location(),
                     slots_[store_index].fault->message);
 }
 
@@ -100,7 +108,7 @@ void CatalogGuard::set_store_fault(std::size_t store_index, const Result<>& resu
   if (!result && is_conflict(fault) && result.error().code != ErrorCode::Conflict) return;
   if (!result && !is_conflict(fault) && result.error().code == ErrorCode::Conflict) ++closure_count_;
   fault = result ? std::nullopt : std::optional(result.error());
-  selector_.set_usable(store_index, result && (!state_ || state_->stores[store_index].is_active));
+  selector_.set_usable(store_index, result.has_value());
   ++version_;
 }
 
@@ -144,10 +152,14 @@ auto CatalogGuard::refresh_state() -> Result<StatePointer> {
   fault_.reset();
   state_ = std::make_shared<const CatalogState>(*state);
   KnownStores heads;
+  StoreIndices active_indices;
   for (const StoreRow& row : state->stores) {
     heads[row.identity] = std::move(heads_[row.identity]);
     if (row.is_skipped(state->epoch)) selector_.set_usable(row.identity.index, false);
+    if (row.use == StoreUse::Active) active_indices.insert(row.identity.index);
+    if (!row.is_in_service()) slots_[row.identity.index].fault.reset();
   }
+  selector_.set_active_stores(state->stores.size(), active_indices);
   heads_ = std::move(heads);
   return state_;
 }
@@ -184,15 +196,16 @@ Result<> CatalogGuard::check_catalog() {
 Result<> CatalogGuard::check_store(std::size_t store_index) {
   const Result<StatePointer> state = acquire_state();
   if (!state) return {};  // check_catalog() reports that.
+  if (store_index >= (*state)->stores.size() || !(*state)->stores[store_index].is_in_service()) return {};
   Slot& slot = slots_[store_index];
   std::unique_lock lock(slot.mutex);
   std::optional<EntryName> latest_entry = slot.latest_entry;
   lock.unlock();
   // The mutex is not held, so that the check delays no release.
-  Result<> result = crossflow::check_store(database_, *settings_.locations[store_index].store,
-                                           (*state)->stores[store_index], latest_entry, /*answers_challenge=*/true);
+  Result<> result = crossflow::check_store(database_, *locations_[store_index].store, (*state)->stores[store_index],
+                                           latest_entry, /*answers_challenge=*/true);
   if (result && (*state)->stores[store_index].is_skipped((*state)->epoch)) {
-    result = recover_skipped_store(database_, settings_.locations[store_index], **state, store_index);
+    result = recover_skipped_store(database_, locations_[store_index], **state, store_index);
     request_check();
   }
   set_store_fault(store_index, result);
@@ -207,9 +220,15 @@ Result<> CatalogGuard::check_store(std::size_t store_index) {
   return has_ended_sessions ? close_ended_sessions(**state, store_index) : Result<>();
 }
 
+Result<> CatalogGuard::check_service(const CatalogState& state, std::size_t store_index) {
+  if (store_index < state.stores.size() && state.stores[store_index].is_in_service()) return {};
+  request_check();
+  return make_error(ErrorCode::Unavailable, "store {} has just been added or retired", store_index);
+}
+
 Result<> CatalogGuard::verify_store(const CatalogState& state, std::size_t store_index) {
-  const Result<> result = crossflow::check_store(database_, *settings_.locations[store_index].store,
-                                                 state.stores[store_index], slots_[store_index].latest_entry);
+  const Result<> result = crossflow::check_store(database_, *locations_[store_index].store, state.stores[store_index],
+                                                 slots_[store_index].latest_entry);
   if (!result && result.error().code == ErrorCode::Conflict) set_store_fault(store_index, result);
   RETURN_IF_ERROR(get_store_status(store_index));
   return result;
@@ -219,6 +238,7 @@ void CatalogGuard::end_unusable_session(const CatalogState& state, Slot& slot) {
   const std::shared_ptr<WriterSession>& session = slot.session;
   if (!session) return;
   if (!session->is_broken() && !session->is_full() &&
+      settings_.read_clock() - slot.session_start_time < kMaxSessionDuration &&
       get_session_epoch(get_session_id(session->get_name())) >= state.epoch)
     return;
   slot.session.reset();
@@ -227,10 +247,11 @@ void CatalogGuard::end_unusable_session(const CatalogState& state, Slot& slot) {
 
 Result<std::shared_ptr<WriterSession>> CatalogGuard::acquire_session(const CatalogState& state,
                                                                      std::size_t store_index) {
+  RETURN_IF_ERROR(check_service(state, store_index));
   RETURN_IF_ERROR(get_store_status(store_index));
   if (state.stores[store_index].is_skipped(state.epoch))
     return make_error(ErrorCode::Unavailable, "store {} is skipped until it passes a check", store_index);
-  BlobStore& store = *settings_.locations[store_index].store;
+  BlobStore& store = *locations_[store_index].store;
   Slot& slot = slots_[store_index];
   const std::lock_guard slot_lock(slot.mutex);
   end_unusable_session(state, slot);
@@ -251,6 +272,7 @@ Result<std::shared_ptr<WriterSession>> CatalogGuard::acquire_session(const Catal
                       session.error().message);
   }
   slot.has_failed_opening = false;
+  slot.session_start_time = settings_.read_clock();
   lock.lock();
   std::erase_if(own_sessions_, [](const auto& entry) { return entry.second.expired(); });
   own_sessions_[get_session_id((*session)->get_name())] = *session;
@@ -273,7 +295,7 @@ Result<> CatalogGuard::close_ended_sessions(const CatalogState& state, std::size
   slot.has_ended_sessions = rows.size() > (slot.session ? 1 : 0);
   std::erase_if(rows, [&](const SqlRow& row) { return is_in_use(parse_session_name(row)); });
   lock.unlock();
-  SessionCloser closer(database_, *settings_.locations[store_index].store, state.stores[store_index], state.epoch);
+  SessionCloser closer(database_, *locations_[store_index].store, state.stores[store_index], state.epoch);
   for (const SqlRow& row : rows) {
     const Result<> result = closer.close_session(parse_session_name(row));
     if (!result && result.error().code == ErrorCode::Conflict) set_store_fault(store_index, result);
@@ -286,6 +308,7 @@ Result<bool> CatalogGuard::close_stalled_session(const CatalogState& state, cons
   const SessionName session = parse_session_name(row);
   const std::size_t store_index = row[3].get_unsigned();
   if (is_in_use(session)) return false;
+  RETURN_IF_ERROR(check_service(state, store_index));
   const TimePoint now = settings_.read_clock();
   std::unique_lock lock(mutex_);
   if (sighting_times_.size() == kMaxSightingCount) sighting_times_.clear();
@@ -297,7 +320,7 @@ Result<bool> CatalogGuard::close_stalled_session(const CatalogState& state, cons
     return Error{ErrorCode::Unavailable, error.message};
   }));
   lock.unlock();
-  BlobStore& store = *settings_.locations[store_index].store;
+  BlobStore& store = *locations_[store_index].store;
   std::optional<EntryName> latest_entry;
   const Result<> result =
       crossflow::check_store(database_, store, state.stores[store_index], latest_entry).and_then([&] {
@@ -308,42 +331,62 @@ Result<bool> CatalogGuard::close_stalled_session(const CatalogState& state, cons
   return tl::make_unexpected(record_store_error(store_index, result.error()));
 }
 
-Result<std::vector<std::string>> CatalogGuard::skip_failed_stores() {
+auto CatalogGuard::run_change(const auto& change) {
   const std::lock_guard open_lock(open_mutex_);
-  std::unique_lock lock(mutex_);
-  const KnownStores known = known_;
-  lock.unlock();
-  ASSIGN_OR_RETURN(const auto indices, recovery_.skip_failed_stores(known));
-  RETURN_IF_ERROR(refresh_state());
-  std::vector<std::string> locations;
-  for (const std::size_t index : indices) locations.push_back(settings_.locations[index].store->get_location());
-  return locations;
-}
-
-Result<std::vector<std::string>> CatalogGuard::adopt_stores(std::optional<std::size_t> store_index, bool may_create) {
-  std::unique_lock open_lock(open_mutex_);
   std::unique_lock lock(mutex_);
   const KnownStores known = combine_known_stores();
   const WallTime now = wall_time_;
   lock.unlock();
-  ASSIGN_OR_RETURN(const bool is_migrated, settings_.migrate_stores
-                                               ? settings_.migrate_stores(known, /*is_adoption=*/true, may_create)
-                                               : false);
-  RETURN_IF_ERROR(prepare_database(known, now, /*is_adoption=*/true));
-  ASSIGN_OR_RETURN(auto indices,
-                   recovery_.adopt_stores(store_index, may_create, known, now, settings_.challenge_duration));
-  if (is_migrated) {
-    indices.resize(slots_.size());
+  auto result = change(known, now);
+  const Result<StatePointer> state = refresh_state();
+  if (result && !state) result = tl::make_unexpected(state.error());
+  return result;
+}
+
+Result<std::vector<std::string>> CatalogGuard::skip_failed_stores() {
+  ASSIGN_OR_RETURN(const auto indices,
+                   run_change([&](const KnownStores& known, WallTime) { return recovery_.skip_failed_stores(known); }));
+  std::vector<std::string> locations;
+  for (const std::size_t index : indices) locations.push_back(locations_[index].store->get_location());
+  return locations;
+}
+
+Result<std::vector<std::string>> CatalogGuard::adopt_stores(std::optional<std::size_t> store_index, bool may_create) {
+  WallTime adoption_time;
+  const auto adopt = [&](const KnownStores& known, WallTime now) -> Result<std::vector<std::size_t>> {
+    adoption_time = now;
+    ASSIGN_OR_RETURN(const bool is_migrated, settings_.migrate_stores
+                                                 ? settings_.migrate_stores(known, /*is_adoption=*/true, may_create)
+                                                 : false);
+    RETURN_IF_ERROR(prepare_database(known, now, /*is_adoption=*/true));
+    ASSIGN_OR_RETURN(auto indices,
+                     recovery_.adopt_stores(store_index, may_create, known, now, settings_.challenge_duration));
+    if (!is_migrated) return indices;
+    indices.resize(locations_.size());
     std::iota(indices.begin(), indices.end(), 0);
-  }
-  RETURN_IF_ERROR(refresh_state());
-  open_lock.unlock();
+    return indices;
+  };
+  ASSIGN_OR_RETURN(const auto indices, run_change(adopt));
   std::vector<std::string> locations;
   for (const std::size_t index : indices) {
     RETURN_IF_ERROR(check_store(index));
-    locations.push_back(settings_.locations[index].store->get_location());
+    ASSIGN_OR_RETURN(const StatePointer state, acquire_state());
+    RETURN_IF_ERROR(complete_archives(database_, *locations_[index].store, *state, index, adoption_time));
+    locations.push_back(locations_[index].store->get_location());
   }
   return locations;
+}
+
+Result<std::size_t> CatalogGuard::add_store(const std::string& location) {
+  RETURN_IF_ERROR(acquire_state());
+  return run_change([&](const KnownStores& known, WallTime now) { return recovery_.add_store(location, known, now); });
+}
+
+Result<Retirement> CatalogGuard::retire_store(std::size_t store_index, bool is_lost) {
+  RETURN_IF_ERROR(acquire_state());
+  return run_change([&](const KnownStores& known, WallTime now) {
+    return recovery_.retire_store(store_index, is_lost, known, now, settings_.challenge_duration);
+  });
 }
 
 }  // namespace crossflow

@@ -10,6 +10,8 @@ namespace crossflow {
 struct CatalogSettings {
   std::shared_ptr<Database> database;
   std::vector<CatalogLocation> locations;  ///< At least one.
+  StoreTable::Opener open_location;        ///< Optional. For the stores that a command adds.
+  std::string fleet_id;                    ///< A node without memory of its stores refuses a catalog with another one.
   /// Both are optional. An absent database is created only for a new fleet, or for an adoption.
   std::function<Result<bool>()> find_database;
   std::function<Result<>(bool is_adoption)> create_database;
@@ -30,6 +32,7 @@ struct CatalogReport {
     std::optional<StoreIdentity> identity;  ///< Set while the store is open.
     std::optional<Error> fault;
     std::vector<FileKey> unresolved_files;
+    StoreUse use = StoreUse::Active;
   };
 
   /// It stops all stores. For both kinds of fault, Conflict means that a repair or an adoption is needed.
@@ -48,6 +51,7 @@ class CatalogGuard {
 
   // These do not block.
 
+  [[nodiscard]] const StoreTable& get_locations() const { return locations_; }
   /// With `is_urgent`, the next call compares the catalog with `known` first; otherwise check_catalog() does.
   void set_known_stores(const KnownStores& known, bool is_urgent, WallTime now);
   /// Returns the identities and this node's heads, once the catalog has passed the last urgent comparison.
@@ -79,6 +83,9 @@ class CatalogGuard {
   Result<std::vector<std::string>> adopt_stores(std::optional<std::size_t> store_index, bool may_create);
   /// As Recovery::skip_failed_stores(), but returns locations.
   Result<std::vector<std::string>> skip_failed_stores();
+  /// As those of Recovery.
+  Result<std::size_t> add_store(const std::string& location);
+  Result<Retirement> retire_store(std::size_t store_index, bool is_lost);
 
   /// These fail with Unavailable during a fault.
   Result<StatePointer> acquire_state();
@@ -91,6 +98,7 @@ class CatalogGuard {
   struct Slot {
     std::mutex mutex;  // Held during I/O. Guards the members below, but for the last one.
     std::shared_ptr<WriterSession> session;
+    TimePoint session_start_time;
     std::optional<EntryName> latest_entry;
     bool has_ended_sessions = true;
     bool has_failed_opening = false;
@@ -102,6 +110,10 @@ class CatalogGuard {
   /// These require open_mutex_.
   Result<> prepare_database(const KnownStores& known, WallTime now, bool is_adoption);
   Result<StatePointer> refresh_state();
+  /// Runs `change(known, now)` on the recovery, and then reads the new state.
+  auto run_change(const auto& change);
+  /// Fails unless `state` has the store, and it is in service.
+  Result<> check_service(const CatalogState& state, std::size_t store_index);
   /// These require the slot's mutex.
   Result<> verify_store(const CatalogState& state, std::size_t store_index);
   void end_unusable_session(const CatalogState& state, Slot& slot);
@@ -116,7 +128,8 @@ class CatalogGuard {
   TransactionGroup& transactions_;
   StoreSelector& selector_;
   const NodeId node_;
-  std::vector<Slot> slots_;
+  StoreTable locations_{settings_.locations, settings_.open_location};
+  std::vector<Slot> slots_{kMaxStoreCount};
   std::atomic<std::uint64_t> version_ = 0;
   std::atomic<std::uint64_t> closure_count_ = 0;
   std::atomic<bool> needs_check_ = false;

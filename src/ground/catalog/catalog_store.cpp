@@ -3,7 +3,9 @@
 #include <tuple>
 
 #include "base/core/field_parser.hpp"
+#include "ground/catalog/archives.hpp"
 #include "ground/catalog/session_closer.hpp"
+#include "ground/database/schema.hpp"
 
 namespace crossflow {
 namespace {
@@ -12,13 +14,15 @@ namespace {
 constexpr int kMaxOfferCount = 5;
 /// A collector leaves a claim alone for this many takeover delays, because no file waits for it.
 constexpr int kCollectionDelayFactor = 60;
-/// In a copy of its store, a larger file counts as intact if it has its size.
-constexpr std::uint64_t kMaxHashedReleaseBytes = 1 << 30;
+constexpr std::size_t kArchivesPerCollection = 64;
 
-/// The columns that follow kFileColumns are the arguments of parse_session_name(), the entry's number and the copy ID.
+/// The columns that follow kFileColumns are the arguments of parse_session_name(), the entry's number, the session's
+/// copy ID, the store's version at the file's last verification, and the file's number.
 Statement make_file_query(const FileKey& key) {
   static const std::string kQuery = fmt::format(
-      "SELECT {}, node_id, files.session_id, nonce, entry_number, copy_id FROM {} LEFT JOIN sessions"
+      "SELECT {}, node_id, files.session_id, nonce, entry_number, copy_id,"
+      " COALESCE((SELECT store_version FROM verified_files WHERE verified_files.file_number = files.file_number), ''),"
+      " file_number FROM {} LEFT JOIN sessions"
       " ON sessions.session_id = files.session_id WHERE tenant = $1 AND file_id = $2 AND outcome <> 'lost'",
       kFileColumns, kFileTables);
   return {kQuery, {key.tenant, key.file_id}};
@@ -58,8 +62,7 @@ CatalogStore::CatalogStore(CatalogSettings catalog_settings, const DeliveryStore
       content_handler_(*settings.content_handler),
       selector_(catalog_settings_.locations.size(), catalog_settings_.read_clock, derive_seed(settings.seed, 2)),
       guard_(catalog_settings_, transactions_, selector_, node, derive_seed(settings.seed, 3)),
-      uploads_(database_, transactions_, catalog_settings_.locations, selector_, settings,
-               catalog_settings_.read_clock) {}
+      uploads_(database_, transactions_, guard_.get_locations(), selector_, settings, catalog_settings_.read_clock) {}
 
 std::vector<Result<LedgerRecord>> CatalogStore::release_files(std::span<const WholeFile> files) {
   BatchResults checks(files.size());
@@ -167,7 +170,8 @@ Result<FileRow> CatalogStore::parse_row(const SqlRow& row) const {
   ASSIGN_OR_RETURN(FileRow file, parse_file_row(row));
   LedgerRecord& record = file.record;
   if (record.store_index >= get_content_store_count())
-    return make_error(ErrorCode::Corrupt, "{} is in the unknown store {}", record.key.file.file_id, record.store_index);
+    return make_error(ErrorCode::Unavailable, "{} is in the unknown store {}", record.key.file.file_id,
+                      record.store_index);
   if (record.release)
     record.path =
         get_blob_store(record.store_index).get_release_path({record.key.file, record.attempt_id}, record.release->name);
@@ -178,47 +182,90 @@ Result<LedgerRecord> CatalogStore::confirm_record(const CatalogState& state, con
                                                   const SqlRow& row) {
   ASSIGN_OR_RETURN(FileRow file, parse_row(row));
   LedgerRecord& record = file.record;
-  const StoreRow& store = state.stores[record.store_index];
-  const EntryName entry{parse_session_name(std::span(row).subspan(kFileColumnCount)),
-                        row[kFileColumnCount + 3].get_unsigned()};
-  const bool is_confirmed = file.outcome == FileOutcome::Release && entry.number == 0;
-  if (file.outcome == FileOutcome::Cancel || is_confirmed) return guard_.record_head(store, entry), record;
-  RETURN_IF_ERROR(guard_.get_store_status(record.store_index));
-  if (file.outcome == FileOutcome::Release && !store.may_lack_session(get_session_id(entry.session))) {
-    // A store that was restored without this entry lacks the file too.
-    BlobStore& blob_store = get_blob_store(record.store_index);
-    const Result<std::string> copy_id =
-        check_entry(blob_store, entry.session, entry.number).and_then([&] { return blob_store.read_copy_id(); });
-    if (!copy_id) return tl::make_unexpected(guard_.record_store_error(record.store_index, copy_id.error()));
-    guard_.record_head(store, entry);
-    // The backup of a running store can have the entry without the file.
-    if (row[kFileColumnCount + 4] == *copy_id) return record;
-  }
-  ASSIGN_OR_RETURN(const bool is_intact, has_intact_release(record));
-  if (is_intact && file.outcome == FileOutcome::Unresolved)
-    RETURN_IF_ERROR(ignore_error(ErrorCode::Conflict, resolve_publication(key.file, /*was_published=*/true)));
-  record.lacks_publication = !is_intact;
+  ASSIGN_OR_RETURN(const bool is_proven, prove_release(state, file, row, /*may_write=*/true));
+  record.lacks_publication = !is_proven;
   // A cancellation by an operator has no manifest hash.
-  if (is_intact || (!may_be_same_file(record.key, key) && key.manifest_hash != Digest{})) return record;
+  const bool is_operator = key.manifest_hash == Digest{};
+  if (is_proven || (!is_operator && !may_be_same_file(record.key, key))) return record;
+  const auto error =
+      make_error(ErrorCode::Conflict, "{} is absent or damaged, and nothing shows whether its tenant has had it",
+                 get_location(record));
+  if (is_operator) return error;  // No satellite waits for a resolution.
+  // Another node may have verified the file meanwhile.
   RETURN_IF_ERROR(transactions_.run_write(
-      {{"UPDATE files SET outcome = 'unresolved' WHERE tenant = $1 AND file_id = $2 AND outcome <> 'lost'"
-        " AND outcome = 'release' AND session_id = $3 AND entry_number <> 0",
-        {key.file.tenant, key.file.file_id, get_session_id(entry.session)}}}));
-  return make_error(ErrorCode::Conflict, "{} is absent or damaged, and nothing shows whether its tenant has had it",
-                    get_location(record));
+      {{"UPDATE files SET outcome = 'unresolved' WHERE file_number = $1 AND outcome = 'release' AND entry_number <> 0"
+        " AND NOT EXISTS (SELECT 1 FROM verified_files WHERE file_number = $1 AND store_version <> $2)",
+        {row[kFileColumnCount + 6], row[kFileColumnCount + 5]}}}));
+  return error;
+}
+
+Result<bool> CatalogStore::prove_release(const CatalogState& state, const FileRow& file, const SqlRow& row,
+                                         bool may_write) {
+  const LedgerRecord& record = file.record;
+  if (record.store_index >= state.stores.size()) return make_error(ErrorCode::Unavailable, "the stores have changed");
+  const StoreRow& store = state.stores[record.store_index];
+  const std::span<const SqlValue> columns = std::span(row).subspan(kFileColumnCount);
+  const EntryName entry{parse_session_name(columns), columns[3].get_unsigned()};
+  const bool is_release = file.outcome == FileOutcome::Release;
+  if (file.outcome == FileOutcome::Cancel || (is_release && entry.number == 0))
+    return guard_.record_head(store, entry), true;
+  if (!store.is_in_service()) return is_release && !file.is_missing;
+  RETURN_IF_ERROR(guard_.get_store_status(record.store_index));
+  BlobStore& blob_store = get_blob_store(record.store_index);
+  const bool is_journaled = is_release && !store.may_lack_session(get_session_id(entry.session));
+  // A store that was restored without this entry lacks the file too.
+  const Result<> presence = is_journaled ? check_entry(blob_store, entry.session, entry.number) : Result<>();
+  const Result<std::string> copy_id = presence.and_then([&] { return blob_store.read_copy_id(); });
+  if (!copy_id) return tl::make_unexpected(guard_.record_store_error(record.store_index, copy_id.error()));
+  if (is_journaled) guard_.record_head(store, entry);
+  // The backup of a running store can have the entry without the file.
+  const std::string store_version = fmt::format("generation {}, {}", store.identity.generation, *copy_id);
+  if ((is_journaled && columns[4] == *copy_id) || (is_release && columns[5] == store_version)) return true;
+  ASSIGN_OR_RETURN(const bool is_intact, has_intact_release(record));
+  if (blob_store.read_copy_id() != *copy_id)
+    return make_error(ErrorCode::Unavailable, "{} has changed", blob_store.get_location());
+  if (!is_intact || !may_write) return is_intact && is_release;
+  const SqlValue& file_number = columns[6];
+  const auto results = transactions_.run_write(
+      {make_assertion("SELECT outcome <> 'lost' FROM files WHERE file_number = $1", {file_number}),
+       {"UPDATE files SET outcome = 'release' WHERE file_number = $1", {file_number}},
+       make_late_release_insertion(record.key.file),
+       {"INSERT INTO verified_files VALUES ($1, $2) ON CONFLICT (file_number) DO UPDATE SET store_version = $2",
+        {file_number, store_version}},
+       {"DELETE FROM missing_files WHERE file_number = $1", {file_number}},
+       is_release && !file.is_missing ? Statement{"SELECT 1"} : make_archive_invalidation(record.key.file)});
+  return results ? Result<bool>(true) : make_error(ErrorCode::Unavailable, "{}", results.error().message);
 }
 
 Result<bool> CatalogStore::has_intact_release(const LedgerRecord& record) {
+  std::unique_lock lock(mutex_);
+  // A satellite repeats its query during a long hash.
+  if (!hashed_files_.insert(record.key.file).second)
+    return make_error(ErrorCode::Unavailable, "{} is being verified", get_location(record));
+  lock.unlock();
   const ReleaseInfo& release = record.release.value();
   const Result<bool> is_intact =
       open_release(record).and_then([&](const std::unique_ptr<File>& content) -> Result<bool> {
         ASSIGN_OR_RETURN(const std::uint64_t size, content->get_size());
-        if (size != release.size || size > kMaxHashedReleaseBytes) return size == release.size;
-        return content_handler_.verify_range(*content, {.size = size, .sha256 = release.sha256});
+        return size == release.size ? content_handler_.verify_range(*content, {.size = size, .sha256 = release.sha256})
+                                    : false;
       });
+  lock.lock();
+  hashed_files_.erase(record.key.file);
   if (!is_intact && (is_intact.error().code == ErrorCode::NotFound || is_intact.error().code == ErrorCode::Corrupt))
     return false;
   return is_intact;
+}
+
+Result<std::optional<LedgerRecord>> CatalogStore::read_proven_record(const FileKey& key) {
+  ASSIGN_OR_RETURN(const auto state, guard_.acquire_state());
+  ASSIGN_OR_RETURN(const auto rows, database_.read_rows(make_file_query(key)));
+  if (rows.empty()) return std::nullopt;
+  ASSIGN_OR_RETURN(FileRow file, parse_row(rows[0]));
+  ASSIGN_OR_RETURN(const bool is_proven, file.outcome == FileOutcome::Unresolved
+                                             ? false
+                                             : prove_release(*state, file, rows[0], /*may_write=*/false));
+  return is_proven ? std::optional(std::move(file.record)) : std::nullopt;
 }
 
 Result<DeliveryStatus> CatalogStore::write_segment(const StagedFile& file, std::uint32_t index, const Digest& hash,
@@ -331,6 +378,7 @@ Result<std::size_t> CatalogStore::collect_staging(WallTime now) {
   std::size_t count = 0;
   BatchResults results(report.stores.size());
   results.apply_step([&](std::size_t index) -> Result<> {
+    if (index >= state->stores.size() || !state->stores[index].is_in_service()) return {};
     if (report.stores[index].fault) return {};  // It may hang, and its check reports it.
     return collect_store(*state, index, now).map([&](std::size_t store_count) { count += store_count; });
   });
@@ -372,7 +420,9 @@ Result<std::size_t> CatalogStore::collect_store(const CatalogState& state, std::
   ASSIGN_OR_RETURN(const auto names, store.list_entries(std::string(kTemporaryArea)));
   for (const std::string& name : names)
     RETURN_IF_ERROR(store.remove_record(fmt::format("{}/{}", kTemporaryArea, name)));
-  return uploads_.collect_uploads(store_index, now).map([&](std::size_t upload_count) { return count + upload_count; });
+  ASSIGN_OR_RETURN(const std::size_t upload_count, uploads_.collect_uploads(store_index, now));
+  RETURN_IF_ERROR(update_archives(database_, store, state, store_index, now, kArchivesPerCollection));
+  return count + upload_count;
 }
 
 std::vector<FileKey> CatalogStore::list_unresolved_files() {
@@ -386,20 +436,29 @@ Result<> CatalogStore::resolve_publication(const FileKey& key, std::optional<boo
   RETURN_IF_ERROR(validate_file_key(key));
   ASSIGN_OR_RETURN(const auto state, guard_.acquire_state());
   if (was_published) {
-    ASSIGN_OR_RETURN(const StatementResults results,
-                     transactions_.run_write({{"UPDATE files SET outcome = $3, entry_number = 0 WHERE tenant = $1"
-                                               " AND file_id = $2 AND outcome <> 'lost' AND outcome = 'unresolved'",
-                                               {key.tenant, key.file_id, *was_published ? "release" : "lost"}},
-                                              make_late_release_insertion(key)}));
-    if (results[0].changed_row_count == 0)
+    ASSIGN_OR_RETURN(const auto rows, database_.read_rows(make_file_query(key)));
+    ASSIGN_OR_RETURN(const bool is_missing, rows.empty() ? false : parse_row(rows[0]).map([](const FileRow& file) {
+      return file.is_missing;
+    }));
+    ASSIGN_OR_RETURN(
+        const StatementResults results,
+        transactions_.run_write({make_archive_invalidation(key),
+                                 {"UPDATE files SET outcome = $3, entry_number = 0 WHERE tenant = $1 AND file_id = $2"
+                                  " AND outcome <> 'lost' AND (outcome = 'unresolved' OR file_number = $4)",
+                                  {key.tenant, key.file_id, *was_published ? "release" : "lost",
+                                   is_missing ? rows[0][kFileColumnCount + 6] : SqlValue(0)}},
+                                 make_late_release_insertion(key)}));
+    if (results[1].changed_row_count == 0)
       return make_error(ErrorCode::Conflict, "{}/{} has no unresolved publication", key.tenant, key.file_id);
   }
   return guard_.check_catalog();
 }
 
 bool CatalogStore::is_remote(std::size_t /*store_index*/) const {
-  return std::ranges::any_of(catalog_settings_.locations,
-                             [](const auto& location) { return location.store->is_remote(); });
+  for (std::size_t index = 0; index < get_content_store_count(); ++index) {
+    if (get_blob_store(index).is_remote()) return true;
+  }
+  return false;
 }
 
 Result<> CatalogStore::probe_write_access(std::size_t /*store_index*/, std::uint64_t byte_count) {

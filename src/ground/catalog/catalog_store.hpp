@@ -16,6 +16,8 @@ class CatalogStore final : public DeliveryStore {
   [[nodiscard]] CatalogGuard& get_guard() { return guard_; }
   /// After a success, no further file of the product `product.file_id` is released. Idempotent.
   Result<> cancel_product(const FileKey& product);
+  /// Returns the record of `key`, unless it is a release that would get no receipt. Writes nothing.
+  Result<std::optional<LedgerRecord>> read_proven_record(const FileKey& key);
 
   std::vector<Result<LedgerRecord>> release_files(std::span<const WholeFile> files) override;
   Result<DeliveryStatus> write_segment(const StagedFile& file, std::uint32_t index, const Digest& hash,
@@ -33,7 +35,7 @@ class CatalogStore final : public DeliveryStore {
   }
   [[nodiscard]] std::vector<FileKey> list_unresolved_files() override;
   Result<> resolve_publication(const FileKey& key, std::optional<bool> was_published) override;
-  [[nodiscard]] std::size_t get_content_store_count() const override { return catalog_settings_.locations.size(); }
+  [[nodiscard]] std::size_t get_content_store_count() const override { return guard_.get_locations().size(); }
   [[nodiscard]] std::optional<std::size_t> find_content_store_index(const FileKey& key) const override {
     return uploads_.find_store_index(key);
   }
@@ -62,12 +64,14 @@ class CatalogStore final : public DeliveryStore {
                                                    std::span<const StatementResult> results);
   /// Returns the record in `row` if a receipt may be signed for it.
   Result<LedgerRecord> confirm_record(const CatalogState& state, const DeliveryKey& key, const SqlRow& row);
+  /// Returns whether the release in `row` is or was in its tenant's reach. `may_write` records the result of a hash.
+  Result<bool> prove_release(const CatalogState& state, const FileRow& file, const SqlRow& row, bool may_write);
   Result<bool> has_intact_release(const LedgerRecord& record);
   Result<FileRow> parse_row(const SqlRow& row) const;
   Result<> probe_store(std::size_t store_index, std::uint64_t byte_count);
   Result<std::size_t> collect_store(const CatalogState& state, std::size_t store_index, WallTime now);
   [[nodiscard]] BlobStore& get_blob_store(std::size_t store_index) const {
-    return *catalog_settings_.locations.at(store_index).store;
+    return *guard_.get_locations()[store_index].store;
   }
 
   const CatalogSettings catalog_settings_;
@@ -78,6 +82,8 @@ class CatalogStore final : public DeliveryStore {
   CatalogGuard guard_;
   Uploads uploads_;
   FileLocks commit_locks_;
+  std::mutex mutex_;
+  std::set<FileKey> hashed_files_;  // Those whose hash is being computed.
 };
 
 }  // namespace crossflow

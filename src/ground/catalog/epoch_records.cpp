@@ -38,6 +38,7 @@ std::string encode_epoch_record(const EpochRecord& record) {
     store.set_identity_id(row.identity.id);
     store.set_lineage_id(row.identity.lineage_id);
     store.set_adoption_epoch(row.adoption_epoch);
+    store.set_use(static_cast<std::uint32_t>(row.use));
   }
   return encode_checked_record(message);
 }
@@ -47,7 +48,8 @@ std::string encode_epoch_record(const EpochRecord& record) {
 Result<bool> has_catalog_store(BlobStore& store) {
   ASSIGN_OR_RETURN(const auto format, store.read_record(kFormatKey));
   if (!format || format == kCatalogStoreFormat) return format.has_value();
-  return make_error(ErrorCode::UnsupportedFormat, "it is a {:?}, which this version cannot open",
+  return make_error(ErrorCode::UnsupportedFormat,
+                    "it is a {:?}; only the stores of an earlier version can be migrated, into an empty catalog",
                     format->substr(0, format->find('\n')));
 }
 
@@ -75,6 +77,7 @@ Result<std::optional<EpochRecord>> read_latest_epoch_record(BlobStore& store) {
         {.identity = {static_cast<std::uint32_t>(record.stores.size()), kMaxStoreCount, row.generation(),
                       row.creation_time_ms(), row.identity_id(), row.lineage_id()},
          .location = row.location(),
+         .use = static_cast<StoreUse>(std::min(row.use(), static_cast<std::uint32_t>(StoreUse::Lost))),
          .adoption_epoch = row.adoption_epoch()});
   }
   return record;

@@ -39,6 +39,7 @@ Result<FileRow> parse_columns(const SqlRow& row) {
   record.store_index = row[3].get_unsigned();
   ASSIGN_OR_RETURN(record.key.manifest_hash, to_digest(row[4].get_bytes()));
   if (file.outcome == FileOutcome::Cancel) return validate_file_key(record.key.file).map([&] { return file; });
+  file.is_missing = row[15].get_integer() != 0;
   record.attempt_id = row[5].get_text();
   RETURN_IF_ERROR(validate_file_id(record.attempt_id));
   ReleaseInfo& release = record.release.emplace(ReleaseInfo{.name = row[6].get_text(),

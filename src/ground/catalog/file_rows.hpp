@@ -10,8 +10,10 @@ namespace crossflow {
 inline constexpr std::string_view kFileColumns =
     "files.tenant, files.file_id, files.outcome, files.store_id, files.manifest_hash, files.attempt_id, files.name,"
     " files.size, files.sha256, files.satellite, files.accept_time, files.release_time, files.metadata,"
-    " files.signature, certificates.certificate";
-inline constexpr std::size_t kFileColumnCount = 15;
+    " files.signature, certificates.certificate,"
+    " files.entry_number <> 0 AND (files.store_id IN (SELECT store_id FROM stores WHERE stores.state = 'lost')"
+    " OR EXISTS (SELECT 1 FROM missing_files WHERE missing_files.file_number = files.file_number))";
+inline constexpr std::size_t kFileColumnCount = 16;
 inline constexpr std::string_view kFileTables =
     "files LEFT JOIN certificates ON certificates.certificate_id = files.certificate_id";
 
@@ -30,6 +32,7 @@ enum class FileOutcome : std::uint8_t {
 struct FileRow {
   LedgerRecord record;  ///< Without its path, which BlobStore::get_release_path() gives.
   FileOutcome outcome = FileOutcome::Release;
+  bool is_missing = false;  ///< Its store has lost the content, unless its tenant had taken it.
 };
 
 /// `row` starts with kFileColumns. Fails with Corrupt.

@@ -22,6 +22,7 @@ void encode_proposal(const Proposal& proposal, journal::Entry& entry) {
   output.set_file_id(record.key.file.file_id);
   output.set_manifest_hash(std::string(as_string_view(record.key.manifest_hash)));
   output.set_is_product(proposal.is_product);
+  output.set_entry_number(proposal.entry_number);
   if (!record.release) return;
   journal::Release& release = *output.mutable_release();
   release.set_attempt_id(record.attempt_id);
@@ -37,6 +38,20 @@ void encode_proposal(const Proposal& proposal, journal::Entry& entry) {
   const auto position = std::ranges::find(entry.certificates(), certificate);
   release.set_certificate_index(position - entry.certificates().begin());
   if (position == entry.certificates().end()) entry.add_certificates(std::string(certificate));
+}
+
+journal::Entry encode_entry(EntryKind kind, std::span<const Proposal* const> proposals,
+                            const ProposalOutcomes& outcomes, const std::string& copy_id) {
+  journal::Entry entry;
+  entry.set_copy_id(copy_id);
+  entry.set_kind(static_cast<journal::Entry::Kind>(kind));
+  for (const Proposal* proposal : proposals) encode_proposal(*proposal, entry);
+  for (const auto& [number, outcome] : outcomes) {
+    if (outcome == ProposalOutcome::Won) entry.add_won_numbers(number);
+    if (outcome == ProposalOutcome::Void) entry.add_void_numbers(number);
+    if (outcome == ProposalOutcome::Unresolved) entry.add_unresolved_numbers(number);
+  }
+  return entry;
 }
 
 Result<Proposal> parse_proposal(const journal::Proposal& input, const journal::Entry& entry) {
@@ -105,37 +120,42 @@ class JournalReader {
     RETURN_IF_ERROR(run_in_parallel(texts.size(), read_entry, store_.is_remote() ? store_.get_max_caller_count() : 1)
                         .get_first_failure());
     for (std::size_t index = 0; index < texts.size(); ++index) {
-      if (!add_entry(new_numbers[index], std::move(texts[index]).value_or("")) && !bounds_.may_lack_entries)
-        return tl::make_unexpected(make_missing_entry_error(session_, new_numbers[index]));
+      const std::uint64_t number = new_numbers[index];
+      if (journal::Entry entry; parse_checked_record(texts[index].value_or(""), entry) && add_entry(number, entry))
+        continue;
+      if (!bounds_.may_lack_entries) return tl::make_unexpected(make_missing_entry_error(session_, number));
+      if (number > bounds_.last_entry) journal.gap_keys.insert(get_entry_key(session_, number));
     }
     journal.last_entry = std::max(journal.last_entry, last_number);
     return {};
+  }
+
+  /// `entry_number` is 0 for the entry of an archive.
+  bool add_entry(std::uint64_t entry_number, const journal::Entry& entry) {
+    for (const journal::Proposal& input : entry.proposals()) {
+      Result<Proposal> proposal = parse_proposal(input, entry);
+      if (!proposal) return false;
+      journal.proposals.emplace_back(std::move(*proposal)).entry_number =
+          entry_number != 0 ? entry_number : input.entry_number();
+    }
+    for (const std::uint64_t number : entry.won_numbers()) journal.outcomes[number] = ProposalOutcome::Won;
+    for (const std::uint64_t number : entry.void_numbers()) journal.outcomes[number] = ProposalOutcome::Void;
+    for (const std::uint64_t number : entry.unresolved_numbers())
+      journal.outcomes[number] = ProposalOutcome::Unresolved;
+    if (entry.kind() == journal::Entry::BATCH) {
+      journal.last_batch_entry = std::max(journal.last_batch_entry, entry_number);
+      journal.published_numbers.insert(entry.won_numbers().begin(), entry.won_numbers().end());
+    }
+    if (entry_number <= 1) journal.copy_id = entry.copy_id();
+    is_sealed |= entry.kind() != journal::Entry::BATCH;
+    journal.has_closure |= entry.kind() == journal::Entry::CLOSURE;
+    return true;
   }
 
   SealedJournal journal;
   bool is_sealed = false;
 
  private:
-  bool add_entry(std::uint64_t entry_number, const std::string& text) {
-    journal::Entry entry;
-    if (!parse_checked_record(text, entry)) return false;
-    for (const journal::Proposal& input : entry.proposals()) {
-      Result<Proposal> proposal = parse_proposal(input, entry);
-      if (!proposal) return false;
-      journal.proposals.emplace_back(std::move(*proposal)).entry_number = entry_number;
-    }
-    for (const std::uint64_t number : entry.won_numbers()) journal.outcomes[number] = ProposalOutcome::Won;
-    for (const std::uint64_t number : entry.void_numbers()) journal.outcomes[number] = ProposalOutcome::Void;
-    for (const std::uint64_t number : entry.unresolved_numbers())
-      journal.outcomes[number] = ProposalOutcome::Unresolved;
-    if (entry.kind() == journal::Entry::BATCH)
-      journal.last_batch_entry = std::max(journal.last_batch_entry, entry_number);
-    if (entry_number == 1) journal.copy_id = entry.copy_id();
-    is_sealed |= entry.kind() != journal::Entry::BATCH;
-    journal.has_closure |= entry.kind() == journal::Entry::CLOSURE;
-    return true;
-  }
-
   BlobStore& store_;
   const SessionName session_;
   const JournalBounds bounds_;
@@ -163,8 +183,8 @@ std::string get_entry_key(const SessionName& session, std::uint64_t entry_number
   return fmt::format("{}/{}", get_session_directory(session), entry_number);
 }
 
-Result<std::vector<SessionName>> list_sessions(BlobStore& store) {
-  ASSIGN_OR_RETURN(const auto names, store.list_entries(std::string(kJournalArea)));
+Result<std::vector<SessionName>> list_sessions(BlobStore& store, std::string_view area) {
+  ASSIGN_OR_RETURN(const auto names, store.list_entries(std::string(area)));
   std::vector<SessionName> sessions;
   for (const std::string& name : names) {
     std::string_view fields = name;
@@ -193,22 +213,53 @@ Result<> check_entries(BlobStore& store, const SessionName& session, std::uint64
 Result<> create_entry(BlobStore& store, const SessionName& session, std::uint64_t entry_number, EntryKind kind,
                       std::span<const Proposal* const> proposals, const ProposalOutcomes& outcomes,
                       const std::string& copy_id) {
-  journal::Entry entry;
-  entry.set_copy_id(copy_id);
-  entry.set_kind(static_cast<journal::Entry::Kind>(kind));
-  for (const Proposal* proposal : proposals) encode_proposal(*proposal, entry);
-  for (const auto& [number, outcome] : outcomes) {
-    if (outcome == ProposalOutcome::Won) entry.add_won_numbers(number);
-    if (outcome == ProposalOutcome::Void) entry.add_void_numbers(number);
-    if (outcome == ProposalOutcome::Unresolved) entry.add_unresolved_numbers(number);
-  }
   const std::string key = get_entry_key(session, entry_number);
-  const std::string text = encode_checked_record(entry);
+  const std::string text = encode_checked_record(encode_entry(kind, proposals, outcomes, copy_id));
   Result<> result = store.create_record(key, text);
   if (result || result.error().code != ErrorCode::AlreadyExists || !store.is_remote()) return result;
   // The retry of a request whose reply was lost finds its own entry.
   ASSIGN_OR_RETURN(const auto stored_text, store.read_record(key));
   return stored_text == text ? Result<>() : result;
+}
+
+Result<SealedJournal> read_journal(BlobStore& store, const SessionName& session) {
+  JournalReader reader(store, session, {.may_lack_entries = true});
+  return reader.read_new_entries().map([&] { return std::move(reader.journal); });
+}
+
+std::string get_archive_key(const SessionName& session) {
+  return fmt::format("{}/{}", kArchiveArea, get_chain_name(session));
+}
+
+Result<std::optional<SealedJournal>> read_archive(BlobStore& store, const SessionName& session) {
+  ASSIGN_OR_RETURN(const auto text, store.read_record(get_archive_key(session)));
+  if (!text) return std::nullopt;
+  journal::Archive archive;
+  JournalReader reader(store, session, {});
+  if (!parse_checked_record(*text, archive) || !reader.add_entry(0, archive.entry()))
+    return make_error(ErrorCode::Corrupt, "{}/{} is damaged", kStoreStateDirectory, get_archive_key(session));
+  SealedJournal& journal = reader.journal;
+  journal.archived_store_index = archive.store_index();
+  journal.last_entry = archive.last_entry();
+  journal.last_batch_entry = archive.last_batch_entry();
+  journal.missing_numbers = {archive.missing_numbers().begin(), archive.missing_numbers().end()};
+  journal.gap_keys = {archive.gap_keys().begin(), archive.gap_keys().end()};
+  return std::move(journal);
+}
+
+Result<> write_archive(BlobStore& store, const SessionName& session, const SealedJournal& journal) {
+  std::vector<const Proposal*> proposals;
+  for (const Proposal& proposal : journal.proposals) proposals.push_back(&proposal);
+  journal::Archive archive;
+  *archive.mutable_entry() = encode_entry(EntryKind::Closure, proposals, journal.outcomes, journal.copy_id);
+  archive.set_store_index(journal.archived_store_index.value());
+  archive.set_last_entry(journal.last_entry);
+  archive.set_last_batch_entry(journal.last_batch_entry);
+  archive.mutable_missing_numbers()->Add(journal.missing_numbers.begin(), journal.missing_numbers.end());
+  for (const std::string& key : journal.gap_keys) archive.add_gap_keys(key);
+  RETURN_IF_ERROR(store.create_area(std::string(kArchiveArea)));
+  RETURN_IF_ERROR(store.replace_record(get_archive_key(session), encode_checked_record(archive)));
+  return store.sync_records(std::string(kArchiveArea));
 }
 
 Result<SealedJournal> seal_journal(BlobStore& store, const SessionName& session, const JournalBounds& bounds) {

@@ -39,7 +39,7 @@ bool parse_checked_record(std::string_view text, google::protobuf::MessageLite& 
 
 std::string get_session_directory(const SessionName& session);
 std::string get_entry_key(const SessionName& session, std::uint64_t entry_number);
-Result<std::vector<SessionName>> list_sessions(BlobStore& store);
+Result<std::vector<SessionName>> list_sessions(BlobStore& store, std::string_view area = kJournalArea);
 /// Fails with Conflict if the store lacks the entry.
 Result<> check_entry(BlobStore& store, const SessionName& session, std::uint64_t entry_number);
 /// As check_entry(), for a head. A seal that has taken its number after a restore does not count.
@@ -59,7 +59,11 @@ struct SealedJournal {
   std::uint64_t last_batch_entry = 0;
   std::string copy_id;  ///< Empty unless the first entry was read.
   bool has_closure = false;
-  std::set<std::string> temporary_keys;  ///< Of the files that interrupted writes of entries have left.
+  std::set<std::string> temporary_keys;       ///< Of the files that interrupted writes of entries have left.
+  std::set<std::uint64_t> published_numbers;  ///< Of the proposals that have won according to the writer itself.
+  std::set<std::uint64_t> missing_numbers;    ///< Of the proposals that are in the table missing_files.
+  std::set<std::string> gap_keys;             ///< Of the missing or damaged entries after JournalBounds::last_entry.
+  std::optional<std::size_t> archived_store_index;  ///< Set if it comes from an archive, which may be in another store.
 };
 
 /// What a catalog knows of a session's entries.
@@ -69,6 +73,12 @@ struct JournalBounds {
   bool may_lack_entries = false;  ///< An operator has accepted that the store has lost some.
 };
 
+/// Reads the entries that are intact.
+Result<SealedJournal> read_journal(BlobStore& store, const SessionName& session);
+std::string get_archive_key(const SessionName& session);
+/// Returns nullopt if the store has no archive of the session. Fails with Corrupt if it is damaged.
+Result<std::optional<SealedJournal>> read_archive(BlobStore& store, const SessionName& session);
+Result<> write_archive(BlobStore& store, const SessionName& session, const SealedJournal& journal);
 /// Durably seals the session unless it is sealed. Fails with Conflict if an entry is missing or damaged.
 Result<SealedJournal> seal_journal(BlobStore& store, const SessionName& session, const JournalBounds& bounds);
 

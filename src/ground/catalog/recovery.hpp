@@ -8,15 +8,17 @@
 #include "base/core/random.hpp"
 #include "ground/catalog/epoch_records.hpp"
 #include "ground/catalog/journal.hpp"
+#include "ground/catalog/store_table.hpp"
 
 namespace crossflow {
 
-/// One entry of store.locations.
-struct CatalogLocation {
-  std::shared_ptr<BlobStore> store;
-  std::string catalog_location;  ///< How a command that is given only this store finds the catalog, unless by its name.
-  /// Optional. Runs before an empty store is created, by an adoption or for a fleet that has none.
-  std::function<Result<>(bool is_adoption)> authorize_creation;
+/// The state of a store after a request to retire it.
+struct Retirement {
+  StoreUse use = StoreUse::Active;
+  std::size_t upload_count = 0;
+  std::map<std::string, std::size_t> release_counts;  ///< By tenant.
+
+  [[nodiscard]] bool is_empty() const { return upload_count == 0 && release_counts.empty(); }
 };
 
 struct EntryName {
@@ -24,6 +26,8 @@ struct EntryName {
   std::uint64_t number = 0;
 };
 
+/// Fails with Conflict unless a node that knows `known` may use the store with `identity`.
+Result<> check_identity(const KnownStores& known, const StoreIdentity& identity);
 /// Fails with Conflict unless `store` is that of `row`, has been used with no other catalog, and has the latest entries
 /// that the catalog names. `latest_entry` must be there too, and becomes the latest one after a success.
 /// With `answers_challenge`, a success also prevents an adoption that is in progress.
@@ -40,8 +44,8 @@ Result<> recover_skipped_store(Database& database, const CatalogLocation& locati
 /// Blocking, for one thread at a time. Any number of processes may run it, and each continues the work of the others.
 class Recovery {
  public:
-  Recovery(Database& database, std::span<const CatalogLocation> locations, std::uint64_t seed)
-      : database_(database), locations_(locations), random_(seed) {}
+  Recovery(Database& database, StoreTable& locations, std::string fleet_id, std::uint64_t seed)
+      : database_(database), locations_(locations), fleet_id_(std::move(fleet_id)), random_(seed) {}
 
   /// Fails unless the locations may become the stores of a new fleet. It does not use the database.
   Result<> check_new_stores(const KnownStores& known, WallTime now);
@@ -57,8 +61,28 @@ class Recovery {
   /// Starts an epoch whose recovery omits the stores that fail their check, on an operator's word that the catalog has
   /// lost no transaction. Returns their indices.
   Result<std::vector<std::size_t>> skip_failed_stores(const KnownStores& known);
+  /// Creates a store in the empty location `name`, or lets a draining one take files again. Returns its index.
+  Result<std::size_t> add_store(const std::string& name, const KnownStores& known, WallTime now);
+  /// Lets the store drain, and retires it once it is empty. With `is_lost`, gives up the files of a store that no
+  /// running node can use. Idempotent.
+  Result<Retirement> retire_store(std::size_t store_index, bool is_lost, const KnownStores& known, WallTime now,
+                                  Duration challenge_duration);
 
  private:
+  struct RecordedStores {
+    std::vector<StoreRow> rows;  ///< As the catalog or a later epoch record lists them.
+    std::vector<std::optional<EpochRecord>> records;
+  };
+
+  static Statement make_loss_statement();
+  static bool has_working_store(const CatalogState& state, const BatchResults& results);
+  [[nodiscard]] bool is_own_catalog(const CatalogState& state, const KnownStores& known) const;
+  /// Sets `row` in a new epoch, unless one of `statements` fails, and returns the recovered state.
+  Result<CatalogState> change_store(CatalogState state, const StoreRow& row, const KnownStores& known, WallTime now,
+                                    Statements statements = {});
+  Result<RecordedStores> read_epoch_records(const CatalogState& state);
+  /// For a store that gets a new identity.
+  Result<> add_loss_statements(std::size_t store_index, const KnownStores& known, Statements& statements);
   Result<CatalogState> read_state();
   Result<> register_new_stores(const KnownStores& known, WallTime now);
   StoreRow draw_store_row(std::size_t index, WallTime now);
@@ -79,13 +103,13 @@ class Recovery {
   /// Fails with Conflict if any entry is missing. It reads the whole journal.
   Result<> check_journal(const StoreRow& row, const KnownStores& known);
   /// Names the store in an error. Each process starts with another store, so that they share the work.
-  /// It omits the stores that have failed in `earlier_results`.
-  BatchResults visit_stores(const std::function<Result<>(std::size_t store_index)>& visit,
+  /// It omits the stores that are retired, or have failed in `earlier_results`.
+  BatchResults visit_stores(const CatalogState& state, const std::function<Result<>(std::size_t store_index)>& visit,
                             std::optional<BatchResults> earlier_results = std::nullopt);
-  [[nodiscard]] std::size_t count_failures(const BatchResults& results) const;
 
   Database& database_;
-  const std::span<const CatalogLocation> locations_;
+  StoreTable& locations_;
+  const std::string fleet_id_;
   Random random_;
   std::vector<std::future<Result<>>> probes_;  // By store. One that has timed out is awaited again.
   KnownStores verified_heads_;                 // The catalog had them when it had verified_claim_number_.

@@ -66,8 +66,10 @@ Result<std::shared_ptr<WriterSession>> WriterSession::open(TransactionGroup& cat
       const StatementResults results,
       catalog.run_write(
           {make_epoch_assertion(epoch),
-           make_assertion("SELECT is_recovered = 1 FROM catalog_state"),
-           {"INSERT INTO sessions SELECT COALESCE(MAX(session_id), $1) + 1, $2, $3, $4, 'open', 0, 0, 0, 0, $5"
+           make_assertion("SELECT is_recovered = 1 AND state IN ('active', 'draining') FROM catalog_state, stores"
+                          " WHERE store_id = $1",
+                          {store_index}),
+           {"INSERT INTO sessions SELECT COALESCE(MAX(session_id), $1) + 1, $2, $3, $4, 'open', 0, 0, 0, 0, $5, $2, 0"
             " FROM sessions WHERE session_id > $1 RETURNING session_id",
             {epoch << kSessionSequenceBits, store_index, node, nonce, copy_id}}}));
   const SessionName name{node, results.back().rows.at(0)[0].get_unsigned(), nonce};
@@ -131,12 +133,12 @@ Result<> WriterSession::claim_offers(Offers offers) {
   Statements statements{{"UPDATE catalog_state SET claim_number = claim_number + 1 RETURNING claim_number"}};
   for (const Offer* offer : offers) {
     const auto& [tenant, file_id] = offer->proposal.record.key.file;
-    statements.push_back(
-        offer->proposal.is_product
-            ? Statement{"INSERT INTO cancelled_products VALUES ($1, $2) ON CONFLICT DO NOTHING", {tenant, file_id}}
-            : Statement{kClaimInsertion,
-                        {get_session_id(name_), offer->proposal.number, tenant, file_id,
-                         get_product_id(offer->proposal.record), offer->proposal.record.attempt_id}});
+    statements.push_back(offer->proposal.is_product
+                             ? Statement{"INSERT INTO cancelled_products VALUES ($1, $2, $3) ON CONFLICT DO NOTHING",
+                                         {tenant, file_id, get_session_id(name_)}}
+                             : Statement{kClaimInsertion,
+                                         {get_session_id(name_), offer->proposal.number, tenant, file_id,
+                                          get_product_id(offer->proposal.record), offer->proposal.record.attempt_id}});
   }
   statements.push_back(make_range_statement(kEarlierClaimRevocation, offers));
   ASSIGN_OR_RETURN(const StatementResults results, run_transaction(std::move(statements)));

@@ -25,6 +25,9 @@ constexpr char kClaimQuery[] =
 /// A later claim shows that an operator has resolved the row as lost, in a transaction that this catalog lacks.
 constexpr char kEarlierFileLoss[] =
     "UPDATE files SET outcome = 'lost' WHERE tenant = $1 AND file_id = $2 AND outcome <> 'lost' AND claim_number < $3";
+constexpr char kMissingFileImport[] =
+    "INSERT INTO missing_files SELECT file_number FROM files WHERE tenant = $1 AND file_id = $2 AND outcome <> 'lost'"
+    " AND claim_number = $3 ON CONFLICT DO NOTHING";
 
 Statement make_statement(const char* sql, const Proposal& proposal) {
   return {sql, {proposal.record.key.file.tenant, proposal.record.key.file.file_id, proposal.claim_number}};
@@ -39,6 +42,11 @@ SessionName parse_session_name(std::span<const SqlValue> row) {
           static_cast<std::uint32_t>(row[2].get_unsigned())};
 }
 
+Statement make_gap_insertion(const std::string& key, const SessionName& session, std::size_t store_index) {
+  return {"INSERT INTO journal_gaps VALUES ($1, $2, $3) ON CONFLICT DO NOTHING",
+          {key, get_session_id(session), store_index}};
+}
+
 Result<> SessionCloser::import_session(const SessionName& session) {
   return ignore_error(ErrorCode::AlreadyExists, run_steps(session, /*should_close=*/false));
 }
@@ -47,16 +55,34 @@ Result<> SessionCloser::close_session(const SessionName& session) {
   return ignore_error(ErrorCode::AlreadyExists, run_steps(session, /*should_close=*/true));
 }
 
-Result<> SessionCloser::run_steps(const SessionName& session, bool should_close) {
+Result<> SessionCloser::import_archive(const SessionName& session) {
+  const Result<std::optional<SealedJournal>> archive = read_archive(store_, session);
+  if (archive && !*archive) return {};
+  if (!archive && archive.error().code != ErrorCode::Corrupt) return tl::make_unexpected(archive.error());
+  // The import of the session's entries removes this gap.
+  const Result<> result =
+      archive
+          ? fence_session(session).and_then([&](const SqlRow&) { return import_journal(session, **archive, true); })
+          : run_transaction(session, {make_gap_insertion(get_archive_key(session), session, store_row_.identity.index)})
+                .map([](const StatementResults&) {});
+  return ignore_error(ErrorCode::AlreadyExists, result);
+}
+
+Result<SqlRow> SessionCloser::fence_session(const SessionName& session) {
   const std::uint64_t id = get_session_id(session);
   ASSIGN_OR_RETURN(
       const StatementResults results,
-      run_transaction(
-          session, {{"INSERT INTO sessions VALUES ($1, $2, $3, $4, 'fenced', 0, 0, 0, 0, '') ON CONFLICT (session_id)"
-                     " DO UPDATE SET state = 'fenced' WHERE sessions.state = 'open'",
-                     {id, store_row_.identity.index, session.node, session.nonce}},
-                    {"SELECT settled_entry, last_entry, state FROM sessions WHERE session_id = $1", {id}}}));
-  const SqlRow& row = results[1].rows.at(0);
+      run_transaction(session,
+                      {{"INSERT INTO sessions VALUES ($1, $2, $3, $4, 'fenced', 0, 0, 0, 0, '', $2, 0)"
+                        " ON CONFLICT (session_id) DO UPDATE SET state = 'fenced' WHERE sessions.state = 'open'",
+                        {id, store_row_.identity.index, session.node, session.nonce}},
+                       {"SELECT settled_entry, last_entry, state FROM sessions WHERE session_id = $1", {id}}}));
+  return results[1].rows.at(0);
+}
+
+Result<> SessionCloser::run_steps(const SessionName& session, bool should_close) {
+  const std::uint64_t id = get_session_id(session);
+  ASSIGN_OR_RETURN(const SqlRow row, fence_session(session));
   const bool is_imported = row[2] == "imported";
   if (is_imported && !should_close) return {};
   const JournalBounds bounds{row[0].get_unsigned(), row[1].get_unsigned(), store_row_.may_lack_session(id)};
@@ -80,15 +106,20 @@ Result<> SessionCloser::run_steps(const SessionName& session, bool should_close)
 
 Result<> SessionCloser::import_journal(const SessionName& session, const SealedJournal& journal, bool is_complete) {
   const std::uint64_t id = get_session_id(session);
+  const std::size_t store_index = journal.archived_store_index.value_or(store_row_.identity.index);
   Statements statements;
   FileInsertions insertions(statements);
   for (const Proposal& proposal : journal.proposals) {
     LedgerRecord record = proposal.record;
-    record.store_index = store_row_.identity.index;
+    record.store_index = store_index;
     const auto outcome = journal.outcomes.find(proposal.number);
     if (proposal.is_product) {
-      statements.push_back({"INSERT INTO cancelled_products VALUES ($1, $2) ON CONFLICT DO NOTHING",
-                            {record.key.file.tenant, record.key.file.file_id}});
+      statements.push_back({"INSERT INTO cancelled_products VALUES ($1, $2, $3) ON CONFLICT DO NOTHING",
+                            {record.key.file.tenant, record.key.file.file_id, id}});
+    } else if (outcome == journal.outcomes.end() && journal.has_closure && !journal.gap_keys.empty()) {
+      // The gap had the outcome. A rival that has won has a higher claim, so its import replaces this row.
+      insertions.add_file(record, record.release ? FileOutcome::Unresolved : FileOutcome::Cancel,
+                          {proposal.claim_number, id, proposal.entry_number}, /*needs_claim=*/false);
     } else if (outcome == journal.outcomes.end()) {
       std::vector<SqlValue>& parameters = statements.emplace_back(make_statement(kClaimImport, proposal)).parameters;
       parameters.insert(parameters.end(), {id, proposal.number, get_product_id(record), record.attempt_id});
@@ -97,17 +128,26 @@ Result<> SessionCloser::import_journal(const SessionName& session, const SealedJ
       const FileOutcome decided = record.release ? FileOutcome::Release : FileOutcome::Cancel;
       insertions.add_file(record, outcome->second == ProposalOutcome::Won ? decided : FileOutcome::Unresolved,
                           {proposal.claim_number, id, proposal.entry_number}, /*needs_claim=*/false);
+      if (journal.missing_numbers.contains(proposal.number))
+        statements.push_back(make_statement(kMissingFileImport, proposal));
     }
   }
   insertions.add_releases();
+  if (journal.archived_store_index) {
+    statements.push_back({"DELETE FROM journal_gaps WHERE session_id = $1", {id}});
+    statements.push_back({"UPDATE sessions SET store_id = $2, archive_store_id = $3 WHERE session_id = $1",
+                          {id, store_index, store_row_.identity.index}});
+  }
+  if (journal.last_batch_entry > 0)
+    statements.push_back({"DELETE FROM journal_gaps WHERE entry_key = $1", {get_archive_key(session)}});
+  for (const std::string& key : journal.gap_keys) statements.push_back(make_gap_insertion(key, session, store_index));
   if (!journal.copy_id.empty())
     statements.push_back({"UPDATE sessions SET copy_id = $2 WHERE session_id = $1", {id, journal.copy_id}});
   if (is_complete) statements.push_back({"DELETE FROM claims WHERE session_id = $1", {id}});
   statements.push_back(
       {"UPDATE sessions SET state = $2, last_entry = $3, last_batch_entry = $4,"
        " update_number = (SELECT MAX(update_number) + 1 FROM sessions WHERE store_id = $5) WHERE session_id = $1",
-       {id, is_complete ? "closed" : "imported", journal.last_entry, journal.last_batch_entry,
-        store_row_.identity.index}});
+       {id, is_complete ? "closed" : "imported", journal.last_entry, journal.last_batch_entry, store_index}});
   return run_transaction(session, std::move(statements)).map([](const StatementResults&) {});
 }
 

@@ -18,8 +18,12 @@ class SessionCloser {
   Result<> import_session(const SessionName& session);
   /// Also gives each proposal its outcome, first in the journal and then in the catalog, and removes what is left.
   Result<> close_session(const SessionName& session);
+  /// Closes the session as its archive in the store says, which another catalog has written.
+  Result<> import_archive(const SessionName& session);
 
  private:
+  /// Returns its settled_entry, last_entry and state.
+  Result<SqlRow> fence_session(const SessionName& session);
   Result<> run_steps(const SessionName& session, bool should_close);
   Result<> import_journal(const SessionName& session, const SealedJournal& journal, bool is_complete);
   Result<ProposalOutcomes> decide_proposals(const SessionName& session, const SealedJournal& journal);
@@ -34,6 +38,7 @@ class SessionCloser {
   const std::uint64_t epoch_;
 };
 
+Statement make_gap_insertion(const std::string& key, const SessionName& session, std::size_t store_index);
 /// `row` starts with the columns node_id, session_id and nonce of the table `sessions`.
 SessionName parse_session_name(std::span<const SqlValue> row);
 

@@ -20,14 +20,25 @@ std::optional<Duration> StoreSelector::Store::estimate_latency(TimePoint now) co
   return running_time > kSlowLatencyMargin ? std::optional(running_time) : std::nullopt;
 }
 
+auto StoreSelector::get_store(std::size_t store_index) -> Store& {
+  if (store_index >= stores_.size()) stores_.resize(store_index + 1);
+  return stores_[store_index];
+}
+
+void StoreSelector::set_active_stores(std::size_t store_count, const StoreIndices& active_indices) {
+  const std::lock_guard lock(mutex_);
+  for (std::size_t index = 0; index < std::max(store_count, stores_.size()); ++index)
+    get_store(index).is_active = active_indices.contains(index);
+}
+
 void StoreSelector::set_usable(std::size_t store_index, bool is_usable) {
   const std::lock_guard lock(mutex_);
-  stores_[store_index].is_usable = is_usable;
+  get_store(store_index).is_usable = is_usable;
 }
 
 void StoreSelector::record_error(std::size_t store_index) {
   const std::lock_guard lock(mutex_);
-  stores_[store_index].penalty_end_time = read_clock_() + kErrorPenalty;
+  get_store(store_index).penalty_end_time = read_clock_() + kErrorPenalty;
 }
 
 void StoreSelector::set_stalled_stores(const StoreIndices& indices, Duration duration) {
@@ -38,14 +49,14 @@ void StoreSelector::set_stalled_stores(const StoreIndices& indices, Duration dur
 
 TimePoint StoreSelector::start_write(std::size_t store_index) {
   const std::lock_guard lock(mutex_);
-  return *stores_[store_index].start_times.insert(read_clock_());
+  return *get_store(store_index).start_times.insert(read_clock_());
 }
 
 void StoreSelector::finish_write(std::size_t store_index, TimePoint start_time, std::uint64_t byte_count,
                                  std::size_t file_count) {
   const std::lock_guard lock(mutex_);
   const TimePoint now = read_clock_();
-  Store& store = stores_[store_index];
+  Store& store = get_store(store_index);
   store.start_times.erase(store.start_times.find(start_time));
   const double work =
       1 + static_cast<double>(byte_count) / kBytesPerLatency + static_cast<double>(file_count) / kFilesPerLatency;
@@ -61,7 +72,7 @@ std::vector<std::size_t> StoreSelector::list_candidates(const StoreIndices& excl
   for (int tolerance = 0; tolerance < 3 && indices.empty(); ++tolerance) {
     for (std::size_t index = 0; index < stores_.size(); ++index) {
       const bool is_tolerated[] = {stores_[index].is_healthy(now), stores_[index].is_usable, excluded.empty()};
-      if (is_tolerated[tolerance] && !excluded.contains(index)) indices.push_back(index);
+      if (is_tolerated[tolerance] && stores_[index].is_active && !excluded.contains(index)) indices.push_back(index);
     }
   }
   std::optional<Duration> best;
@@ -87,8 +98,9 @@ std::optional<std::size_t> StoreSelector::choose_store(const StoreIndices& exclu
 bool StoreSelector::has_alternative(std::size_t store_index) {
   const std::lock_guard lock(mutex_);
   const TimePoint now = read_clock_();
-  return std::ranges::any_of(
-      stores_, [&](const Store& store) { return &store != &stores_[store_index] && store.is_healthy(now); });
+  const Store& own_store = get_store(store_index);
+  return std::ranges::any_of(stores_,
+                             [&](const Store& store) { return &store != &own_store && store.is_healthy(now); });
 }
 
 }  // namespace crossflow

@@ -23,9 +23,11 @@ class StoreSelector {
   static constexpr Duration kLatencyLifetime = 20s;
 
   StoreSelector(std::size_t store_count, Clock read_clock, std::uint64_t seed)
-      : read_clock_(std::move(read_clock)), random_(seed), stores_(store_count) {}
+      : read_clock_(std::move(read_clock)), random_(seed), stores_(store_count, {.is_active = true}) {}
 
-  /// A store is unusable while it fails its check, or is not active.
+  /// Of `store_count` stores, only those in `active_indices` get new content.
+  void set_active_stores(std::size_t store_count, const StoreIndices& active_indices);
+  /// A store is unusable while it fails its check.
   void set_usable(std::size_t store_index, bool is_usable);
   void record_error(std::size_t store_index);
   /// Replaces the stores that any node has reported as stalled. They count as having an error for `duration`.
@@ -48,6 +50,7 @@ class StoreSelector {
 
  private:
   struct Store {
+    bool is_active = false;
     bool is_usable = true;
     TimePoint penalty_end_time = TimePoint::min();
     TimePoint stall_end_time = TimePoint::min();
@@ -56,12 +59,14 @@ class StoreSelector {
     std::multiset<TimePoint> start_times;
 
     [[nodiscard]] bool is_healthy(TimePoint now) const {
-      return is_usable && std::max(penalty_end_time, stall_end_time) <= now;
+      return is_active && is_usable && std::max(penalty_end_time, stall_end_time) <= now;
     }
     /// Returns nullopt if the store has had no recent write. A write that hangs counts too.
     [[nodiscard]] std::optional<Duration> estimate_latency(TimePoint now) const;
   };
 
+  /// Requires mutex_. Another node can name a store that this one does not know yet.
+  Store& get_store(std::size_t store_index);
   TimePoint start_write(std::size_t store_index);
   void finish_write(std::size_t store_index, TimePoint start_time, std::uint64_t byte_count, std::size_t file_count);
 

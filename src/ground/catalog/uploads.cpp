@@ -105,7 +105,7 @@ std::optional<HashStep> parse_hash_step(ByteView bytes) {
 
 }  // namespace
 
-Uploads::Uploads(Database& database, TransactionGroup& transactions, std::span<const CatalogLocation> locations,
+Uploads::Uploads(Database& database, TransactionGroup& transactions, const StoreTable& locations,
                  StoreSelector& selector, const DeliveryStoreSettings& settings, Clock read_clock)
     : database_(database),
       transactions_(transactions),
@@ -250,7 +250,8 @@ Result<std::optional<UploadRow>> Uploads::insert_upload(const StagedFile& file, 
   const Statement insertion = make_key_statement(
       fmt::format(
           "INSERT INTO uploads SELECT $4, $1, $2, $3, store_id, NULL, $5, $6, $5, NULL, $7 FROM stores"
-          " WHERE $8 LIKE '%,' || store_id || ',%' AND {} AND NOT EXISTS (SELECT 1 FROM uploads WHERE {})"
+          " WHERE state = 'active' AND $8 LIKE '%,' || store_id || ',%' AND {} AND NOT EXISTS (SELECT 1 FROM uploads "
+          "WHERE {})"
           " ORDER BY store_id IN (SELECT store_id FROM stalled_stores WHERE end_time > $7),"
           " (SELECT COALESCE(SUM(remaining_bytes), 0) FROM uploads"
           " WHERE uploads.store_id = stores.store_id AND lease_time > $9), (store_id + $4 % 1000) % $10 LIMIT 1",

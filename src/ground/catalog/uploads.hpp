@@ -30,8 +30,8 @@ struct CompleteUpload {
 /// Blocking and thread-safe. The calls are those of DeliveryStore, for valid arguments.
 class Uploads {
  public:
-  Uploads(Database& database, TransactionGroup& transactions, std::span<const CatalogLocation> locations,
-          StoreSelector& selector, const DeliveryStoreSettings& settings, Clock read_clock);
+  Uploads(Database& database, TransactionGroup& transactions, const StoreTable& locations, StoreSelector& selector,
+          const DeliveryStoreSettings& settings, Clock read_clock);
 
   /// These return false if the caller must read the file's status, because it may be complete or decided.
   Result<bool> write_segment(const StagedFile& file, std::uint32_t index, const Digest& hash, ContentPieces content,
@@ -92,7 +92,7 @@ class Uploads {
 
   Database& database_;
   TransactionGroup& transactions_;
-  const std::span<const CatalogLocation> locations_;
+  const StoreTable& locations_;
   StoreSelector& selector_;
   const DeliveryStoreSettings settings_;
   const Clock read_clock_;

@@ -9,6 +9,7 @@ struct S3Settings;
 
 inline constexpr const char* kFormatKey = "format";
 inline constexpr std::string_view kJournalArea = "journal";
+inline constexpr std::string_view kArchiveArea = "archives";
 
 /// The content that one proposal offers. In a directory it is a directory with the file, which one rename publishes.
 struct Blob {
@@ -43,6 +44,8 @@ class BlobStore {
   virtual Result<> create_store() = 0;
   /// Returns a text that differs for each copy of the store that can be told from its original.
   virtual Result<std::string> read_copy_id() = 0;
+  /// Makes a restore that compares modification times, as rsync does, change the result of read_copy_id().
+  virtual void refresh_copy_id() {}
 
   /// Durably creates `directory`, whose parent exists, for records.
   virtual Result<> create_area(const std::string& /*directory*/) { return {}; }
@@ -107,6 +110,8 @@ class BlobStore {
   }
   /// Removes a released file, as its tenant may. Succeeds if it is gone.
   virtual Result<> remove_release(const Attempt& attempt) = 0;
+  /// Returns the number of files that `tenant` has yet to take.
+  virtual Result<std::size_t> count_releases(const std::string& tenant) = 0;
 };
 
 // These perform no I/O on the store.

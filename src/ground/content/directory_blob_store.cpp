@@ -1,6 +1,7 @@
 // Below .crossflow, a blob is publishing/TENANT/ATTEMPT/NAME, and an upload is staging/TENANT/FILE_ID.ATTEMPT/. The
 // blob of an upload is a hard link, so revoking it loses no segment. A complete upload first moves to publishing/, so
 // that nothing that happens to staging/ harms a release.
+#include <fcntl.h>
 #include <linux/magic.h>
 #include <sys/stat.h>
 #include <sys/vfs.h>
@@ -50,6 +51,10 @@ class DirectoryBlobStore final : public BlobStore {
   }
 
   Result<std::string> read_copy_id() override { return is_posix_ ? read_inode_identity(get_path(kFormatKey)) : ""; }
+
+  void refresh_copy_id() override {
+    if (is_posix_) ::utimensat(AT_FDCWD, get_path(kFormatKey).c_str(), nullptr, 0);
+  }
 
   Result<> create_area(const std::string& directory) override {
     const std::string path = get_path(directory);
@@ -279,6 +284,12 @@ class DirectoryBlobStore final : public BlobStore {
     return remove_path(path);
   }
 
+  Result<std::size_t> count_releases(const std::string& tenant) override {
+    const auto names = file_system_.list_directory(get_tenant_path({tenant}));
+    if (!names && names.error().code == ErrorCode::NotFound) return 0;
+    return names.map([](const auto& found) { return found.size(); });
+  }
+
  private:
   [[nodiscard]] std::string get_path(std::string_view key) const {
     return fmt::format("{}/{}/{}", root_, kStoreStateDirectory, key);
@@ -401,7 +412,11 @@ class DirectoryBlobStore final : public BlobStore {
   /// The directory must be durable before the rename, or a power loss could leave only the tombstone.
   Result<> create_tenant_directory(const std::string& tenant) {
     const std::string path = get_tenant_path({tenant});
-    const Result<> creation = file_system_.create_private_directory(path);
+    // The kernel resolves this path at once, so it creates nothing in a mount point whose volume has just vanished.
+    const std::string state_path = fmt::format("{}/{}", root_, kStoreStateDirectory);
+    std::error_code error;
+    const bool has_parent_entry = is_posix_ && !std::filesystem::is_symlink(state_path, error);
+    const Result<> creation = file_system_.create_private_directory(has_parent_entry ? get_path("../" + tenant) : path);
     RETURN_IF_ERROR(ignore_error(ErrorCode::AlreadyExists, creation));
     std::unique_lock lock(mutex_);
     if (creation) prepared_areas_.erase(path);

@@ -192,6 +192,10 @@ class S3BlobStore final : public BlobStore {
 
   Result<> remove_release(const Attempt& attempt) override { return remove_record(attempt.get_key(kObjectArea)); }
 
+  Result<std::size_t> count_releases(const std::string& tenant) override {
+    return list_entries(fmt::format("{}/{}", kObjectArea, tenant)).map([](const auto& names) { return names.size(); });
+  }
+
  private:
   [[nodiscard]] std::string get_full_key(const std::string& key) const {
     return fmt::format("{}{}/{}", client_.get_settings().prefix, kStoreStateDirectory, key);
@@ -207,7 +211,8 @@ class S3BlobStore final : public BlobStore {
   [[nodiscard]] S3Request make_creation_request(const std::string& key, ContentPieces body) const {
     return {.method = "PUT",
             .key = get_full_key(key),
-            .headers = client_.make_protection_headers(key.starts_with(kObjectArea) || key.starts_with(kJournalArea)),
+            .headers = client_.make_protection_headers(key.starts_with(kObjectArea) || key.starts_with(kJournalArea) ||
+                                                       key.starts_with(kArchiveArea)),
             .body = body};
   }
 

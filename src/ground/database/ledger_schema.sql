@@ -10,9 +10,10 @@ CREATE TABLE IF NOT EXISTS catalog_state (
   is_recovered BIGINT NOT NULL,         -- While it is 0, `files` and `releases` may be incomplete.
   claim_number BIGINT NOT NULL,         -- Of the latest claim. It never repeats, because it starts with the epoch.
   complete_history_id TEXT NOT NULL,    -- The value of get_history_id() that lacks no claim of any journal, or ''.
-  loss_epoch BIGINT NOT NULL            -- The latest epoch whose recovery may have followed a loss of transactions.
+  loss_epoch BIGINT NOT NULL,           -- The latest epoch whose recovery may have followed a loss of transactions.
+  fleet_id TEXT NOT NULL                -- Of the node that has started the epoch.
 );
-INSERT INTO catalog_state VALUES (1, 1, 0, '', 0, 0, '', 0) ON CONFLICT DO NOTHING;
+INSERT INTO catalog_state VALUES (1, 1, 0, '', 0, 0, '', 0, '') ON CONFLICT DO NOTHING;
 
 -- Always empty. A transaction aborts itself by inserting NULL, so it needs no round trip while it holds the lock.
 CREATE TABLE IF NOT EXISTS assertions (is_satisfied BIGINT NOT NULL);
@@ -21,7 +22,7 @@ CREATE TABLE IF NOT EXISTS assertions (is_satisfied BIGINT NOT NULL);
 CREATE TABLE IF NOT EXISTS epochs (epoch BIGINT NOT NULL, nonce BIGINT NOT NULL, PRIMARY KEY (epoch, nonce));
 
 CREATE TABLE IF NOT EXISTS stores (
-  store_id BIGINT PRIMARY KEY,          -- The index in store.locations.
+  store_id BIGINT PRIMARY KEY,          -- The index in store.locations, which may omit the last stores.
   location TEXT NOT NULL,
   state TEXT NOT NULL CHECK (state IN ('active', 'draining', 'retired', 'lost')),
   generation BIGINT NOT NULL,           -- These four are the identity that the fleet remembers.
@@ -45,8 +46,11 @@ CREATE TABLE IF NOT EXISTS sessions (
   settled_entry BIGINT NOT NULL,        -- The proposals up to this entry have their outcome here and in the journal.
   update_number BIGINT NOT NULL,        -- Orders the sessions of a store by the latest change of last_entry.
   last_batch_entry BIGINT NOT NULL,     -- As last_entry, but without the seal and the closure.
-  copy_id TEXT NOT NULL                 -- Of the store, when the session began. A later copy may lack its content.
+  copy_id TEXT NOT NULL,                -- Of the store, when the session began. A later copy may lack its content.
+  archive_store_id BIGINT NOT NULL,     -- Differs from store_id once that store is retired.
+  archive_time BIGINT NOT NULL          -- Of the last check of its archive; 0 without one, and -1 if it is outdated.
 );
+CREATE INDEX IF NOT EXISTS sessions_by_archive ON sessions (archive_store_id, archive_time);
 CREATE INDEX IF NOT EXISTS unclosed_sessions ON sessions (store_id) WHERE state <> 'closed';
 CREATE INDEX IF NOT EXISTS sessions_by_recency ON sessions (store_id, update_number);
 
@@ -90,6 +94,20 @@ CREATE TABLE IF NOT EXISTS files (
 -- A lookup by file ID must repeat this condition, because an ID can be released again after a loss.
 CREATE UNIQUE INDEX IF NOT EXISTS files_by_id ON files (tenant, file_id) WHERE outcome <> 'lost';
 CREATE INDEX IF NOT EXISTS unresolved_files ON files (store_id) WHERE outcome = 'unresolved';
+CREATE INDEX IF NOT EXISTS files_by_session ON files (session_id);
+
+-- The releases that a restored, replaced or lost store lacked, although it has no record of their publication.
+CREATE TABLE IF NOT EXISTS missing_files (file_number BIGINT PRIMARY KEY);
+
+-- The releases that a ground node has hashed in a later copy of their store than their session's.
+CREATE TABLE IF NOT EXISTS verified_files (file_number BIGINT PRIMARY KEY, store_version TEXT NOT NULL);
+
+-- The missing or damaged journal entries that this catalog never had. Their files are unknown.
+CREATE TABLE IF NOT EXISTS journal_gaps (
+  entry_key TEXT PRIMARY KEY,
+  session_id BIGINT NOT NULL,
+  store_id BIGINT NOT NULL
+);
 
 -- The release log. A row is inserted in the transaction in which its file gets the outcome 'release'.
 CREATE TABLE IF NOT EXISTS releases (
@@ -119,7 +137,8 @@ CREATE TABLE IF NOT EXISTS certificates (certificate_id BIGINT PRIMARY KEY, cert
 CREATE TABLE IF NOT EXISTS cancelled_products (
   tenant TEXT NOT NULL,
   product TEXT NOT NULL,
-  PRIMARY KEY (tenant, product)
+  session_id BIGINT NOT NULL,
+  PRIMARY KEY (tenant, product, session_id)
 );
 
 -- A file of several segments. Losing these rows only makes the source send again.

@@ -19,7 +19,7 @@ CREATE TABLE IF NOT EXISTS usage_totals (
   PRIMARY KEY (tenant, period_length, start_time)
 );
 
-CREATE INDEX IF NOT EXISTS missing_files ON files (tenant) WHERE outcome = 'unresolved' OR outcome = 'lost';
+CREATE INDEX IF NOT EXISTS unpublished_files ON files (tenant) WHERE outcome = 'unresolved' OR outcome = 'lost';
 
 -- Part 2: state that no journal can rebuild.
 

@@ -237,12 +237,11 @@ Result<> DeliveryScheduler::remove_file(const DeliveryRow& delivery) {
   const ListedRelease& release = delivery.release;
   // The path of a lost release may belong to a later release of its file ID.
   if (release.outcome == FileOutcome::Lost) return table_.change_queue(delivery, "removal", {});
-  // A backup or another fleet's store can have a file at the same path. For a bucket, that would cost five requests.
-  ASSIGN_OR_RETURN(const BlobStore* const store, catalog_.stores.get_store(release.store_location));
-  if (!store->is_remote()) RETURN_IF_ERROR(catalog_.check_store(release));
+  // A backup or another fleet's store can have a file at the same path.
+  RETURN_IF_ERROR(catalog_.check_store(release));
   RETURN_IF_ERROR(catalog_.stores.remove_release(release));
   // The file is also absent if its volume has been replaced since the check.
-  if (!store->is_remote()) RETURN_IF_ERROR(catalog_.check_store(release));
+  RETURN_IF_ERROR(catalog_.check_store(release));
   return table_.record_removal(delivery);
 }
 

@@ -40,7 +40,11 @@ Result<ListedRelease> parse_release(const Json& json) {
   if (!release.record.release || !release.store_location.ends_with(suffix))
     return make_error(ErrorCode::Corrupt, "the API lists {:?}, which is no release", release.store_location);
   release.store_location.resize(release.store_location.size() - suffix.size());
-  if (json.contains("loss")) release.outcome = json["loss"] == "lost" ? FileOutcome::Lost : FileOutcome::Unresolved;
+  const std::string loss = json.value("loss", "");
+  release.is_missing = loss == "missing";
+  release.is_store_retired = json.value("store_retired", false);
+  if (!loss.empty() && !release.is_missing)
+    release.outcome = loss == "lost" ? FileOutcome::Lost : FileOutcome::Unresolved;
   return release;
 }
 
@@ -71,6 +75,12 @@ class ApiSource final : public ReleaseSource {
   Result<ListedRelease> read_release(const FileKey& key) override {
     RETURN_IF_ERROR(validate_file_key(key));
     return fetch_json(make_target("/v1/releases/" + encode_url_component(key.file_id), key.tenant), parse_release);
+  }
+
+  Result<> check_store(const ListedRelease& release) override {
+    const FileKey& key = release.record.key.file;
+    const std::string target = make_target("/v1/releases/" + encode_url_component(key.file_id), key.tenant);
+    return send_request_(target + "&check=true").map([](const std::string&) {});
   }
 
   Result<std::string> read_usage(const std::optional<std::string>& tenant, Period period) override {

@@ -36,23 +36,31 @@ Result<BlobStore*> StoreSet::get_store(const std::string& location) {
 }
 
 Result<std::unique_ptr<File>> StoreSet::open_release(const ListedRelease& release) {
+  const auto loss = [] {
+    return make_error(ErrorCode::Corrupt, "its store has lost the file; see 'crossflow store lost'");
+  };
+  if (release.is_store_retired)
+    return release.is_missing ? loss() : make_error(ErrorCode::NotFound, "its store is retired");
   ASSIGN_OR_RETURN(BlobStore* const store, get_store(release.store_location));
   const std::string& path = release.record.path;
   auto file =
       release.record.release->size <= kMaxSmallFileBytes ? store->open_small_release(path) : store->open_release(path);
-  if (!file && file.error().code == ErrorCode::NotFound) RETURN_IF_ERROR(check_presence(*store));
-  return file;
+  if (file || file.error().code != ErrorCode::NotFound) return file;
+  RETURN_IF_ERROR(check_presence(*store));
+  return release.is_missing ? loss() : std::move(file);
 }
 
 Result<> StoreSet::remove_release(const ListedRelease& release) {
+  if (release.is_store_retired) return {};
   ASSIGN_OR_RETURN(BlobStore* const store, get_store(release.store_location));
   RETURN_IF_ERROR(store->remove_release({release.record.key.file, release.record.attempt_id}));
   return store->is_remote() ? Result<>() : check_presence(*store);
 }
 
 Result<CatalogReader> CatalogReader::open(Database& database, StoreSet& stores, const StoreLocations& locations) {
-  ASSIGN_OR_RETURN(const StatementResults results,
-                   database.run_read({{kReadState}, {"SELECT store_id, location, lineage_id FROM stores ORDER BY 1"}}));
+  ASSIGN_OR_RETURN(
+      const StatementResults results,
+      database.run_read({{kReadState}, {"SELECT store_id, location, lineage_id, state FROM stores ORDER BY 1"}}));
   if (results[0].rows.empty() || results[0].rows[0][1] == 0 || results[1].rows.empty())
     return make_recovery_error(database);
   CatalogReader reader(database, stores);
@@ -61,8 +69,15 @@ Result<CatalogReader> CatalogReader::open(Database& database, StoreSet& stores, 
   for (const SqlRow& row : results[1].rows) {
     const auto replacement = locations.find(row[0].get_integer());
     reader.locations_[row[0].get_integer()] = replacement != locations.end() ? replacement->second : row[1].get_text();
+    if (row[3] == "retired" || row[3] == "lost") reader.retired_stores_[row[0].get_integer()] = row[3] == "lost";
   }
   return reader;
+}
+
+Result<BlobStore*> CatalogReader::get_first_store() const {
+  const auto first =
+      std::ranges::find_if(locations_, [&](const auto& entry) { return !retired_stores_.contains(entry.first); });
+  return stores_->get_store((first != locations_.end() ? first : locations_.begin())->second);
 }
 
 Result<StatementResults> CatalogReader::run_read(Statements statements) const {
@@ -88,7 +103,7 @@ Result<std::vector<std::string>> CatalogReader::select_tenants(const std::option
 
 Result<ListedRelease> CatalogReader::parse_release(const SqlRow& row) const {
   ASSIGN_OR_RETURN(FileRow file, parse_file_row(row));
-  ListedRelease release{.record = std::move(file.record), .outcome = file.outcome};
+  ListedRelease release{.record = std::move(file.record), .outcome = file.outcome, .is_missing = file.is_missing};
   LedgerRecord& record = release.record;
   if (!record.release) return release;
   const auto location = locations_.find(static_cast<std::int64_t>(record.store_index));
@@ -96,6 +111,7 @@ Result<ListedRelease> CatalogReader::parse_release(const SqlRow& row) const {
     return make_error(ErrorCode::Unavailable, "store {} was added during this query; repeat it", record.store_index);
   ASSIGN_OR_RETURN(const BlobStore* const store, stores_->get_store(location->second));
   release.store_location = store->get_location();
+  release.is_store_retired = retired_stores_.contains(location->first);
   record.path = store->get_release_path({record.key.file, record.attempt_id}, record.release->name);
   return release;
 }

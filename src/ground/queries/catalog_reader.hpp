@@ -18,6 +18,8 @@ struct ListedRelease {
   LedgerRecord record;
   std::string store_location;
   FileOutcome outcome = FileOutcome::Release;
+  bool is_missing = false;  ///< As in FileRow.
+  bool is_store_retired = false;
 
   [[nodiscard]] std::string get_location() const { return store_location + "/" + record.path; }
 };
@@ -67,7 +69,10 @@ class CatalogReader {
   /// Differs between the catalogs of two fleets.
   [[nodiscard]] std::int64_t get_lineage_id() const { return lineage_id_; }
   [[nodiscard]] const StoreLocations& get_store_locations() const { return locations_; }
-  [[nodiscard]] Result<BlobStore*> get_first_store() const { return stores_->get_store(locations_.begin()->second); }
+  /// By store ID, whether its files are lost.
+  [[nodiscard]] const std::map<std::int64_t, bool>& get_retired_stores() const { return retired_stores_; }
+  /// Returns the first that is not retired.
+  [[nodiscard]] Result<BlobStore*> get_first_store() const;
 
  private:
   CatalogReader(Database& database, StoreSet& stores) : database_(&database), stores_(&stores) {}
@@ -77,6 +82,7 @@ class CatalogReader {
   std::int64_t epoch_ = 0;
   std::int64_t lineage_id_ = 0;
   StoreLocations locations_;
+  std::map<std::int64_t, bool> retired_stores_;
 };
 
 }  // namespace crossflow

@@ -23,7 +23,7 @@ std::int64_t find_retained_sequence(const exported_log::Head& head, std::int64_t
 class LogExporter {
  public:
   /// Exports the new releases of each tenant of a bucket, or of each that `tenant grant` has admitted to a directory.
-  Result<> export_logs(const CatalogReader& catalog, StoreSet& stores);
+  Result<> export_logs(const CatalogReader& catalog);
 
  private:
   /// The epoch and the last sequence number of the head that this process has last read or written, by tenant. If it

@@ -115,7 +115,11 @@ class ExportedLogSource final : public ReleaseSource {
       return make_damage_error(get_exported_key(tenant_, (sequence - 1) / kExportedPageSize));
     record->release->certificate =
         to_bytes(as_byte_view(page->certificates(static_cast<int>(entry.certificate_index()))));
-    return ListedRelease{std::move(*record), locations_[entry.store_id()]};
+    const bool is_retired = head_.retired_stores().contains(entry.store_id());
+    return ListedRelease{.record = std::move(*record),
+                         .store_location = locations_[entry.store_id()],
+                         .is_missing = is_retired && head_.retired_stores().at(entry.store_id()),
+                         .is_store_retired = is_retired};
   }
 
   /// Returns a sequence number up to which all releases precede `time`.

@@ -37,6 +37,7 @@ Result<> rewind_head(const CatalogReader& catalog, const std::string& tenant, He
   for (const SqlRow& row : rows) (*head.mutable_cursor_limits())[row[0].get_integer()] = row[1].get_integer();
   head.clear_store_locations();
   head.mutable_store_locations()->insert(catalog.get_store_locations().begin(), catalog.get_store_locations().end());
+  *head.mutable_retired_stores() = {catalog.get_retired_stores().begin(), catalog.get_retired_stores().end()};
   head.set_lineage_id(catalog.get_lineage_id());
   head.set_epoch(catalog.get_epoch());
   head.set_last_sequence(find_retained_sequence(head, lineage_id, epoch) / kExportedPageSize * kExportedPageSize);
@@ -86,8 +87,8 @@ std::int64_t find_retained_sequence(const Head& head, std::int64_t lineage_id, s
   return sequence;
 }
 
-Result<> LogExporter::export_logs(const CatalogReader& catalog, StoreSet& stores) {
-  ASSIGN_OR_RETURN(BlobStore* const store, stores.get_store(catalog.get_store_locations().begin()->second));
+Result<> LogExporter::export_logs(const CatalogReader& catalog) {
+  ASSIGN_OR_RETURN(BlobStore* const store, catalog.get_first_store());
   ASSIGN_OR_RETURN(auto tenants, store->is_remote() ? catalog.select_tenants(std::nullopt)
                                                     : store->list_entries(std::string(kExportedLogArea)));
   std::erase_if(tenants, [](const std::string& tenant) { return !validate_tenant_name(tenant); });

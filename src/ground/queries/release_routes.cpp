@@ -18,7 +18,9 @@ constexpr std::string_view kMetadataPrefix = "metadata.";
 std::string encode_release(const ListedRelease& release) {
   std::string text = encode_located_record(release.record, release.get_location());
   text.pop_back();
-  if (release.outcome == FileOutcome::Release) return text;
+  if (release.is_store_retired) text.insert(1, R"("store_retired":true,)");
+  if (release.outcome == FileOutcome::Release)
+    return release.is_missing ? text.insert(1, R"("loss":"missing",)") : text;
   return text.insert(1, release.outcome == FileOutcome::Lost ? R"("loss":"lost",)" : R"("loss":"unresolved",)");
 }
 
@@ -69,6 +71,7 @@ Result<HttpResponse> get_release(const std::shared_ptr<OpenCatalog>& catalog, co
   RETURN_IF_ERROR(request.caller.authorize_tenant(tenant));
   ASSIGN_OR_RETURN(const CatalogReader reader, catalog->start_query());
   ASSIGN_OR_RETURN(const ListedRelease release, find_release(reader, {tenant, request.path_arguments[0]}));
+  if (request.find_parameter("check") == "true") RETURN_IF_ERROR(catalog->check_store(release));
   return HttpResponse{.body = encode_release(release) + "\n"};
 }
 
@@ -100,7 +103,7 @@ std::vector<HttpRoute> make_release_routes(const std::shared_ptr<OpenCatalog>& c
               "/v1/releases",
               {"tenant", "since", "until", "satellite", "product", "metadata.", "order", "losses", "cursor", "limit"},
               list_releases),
-          make_route("/v1/releases/{file_id}", {"tenant"}, get_release),
+          make_route("/v1/releases/{file_id}", {"tenant", "check"}, get_release),
           make_route("/v1/usage", {"tenant", "since", "until"}, get_usage)};
 }
 

@@ -17,6 +17,8 @@ namespace {
 
 /// A ground node recovers the catalog at each start, which usually takes milliseconds.
 constexpr int kMaxRecoveryPollCount = 30;
+/// The check of a bucket takes five requests, and a removal only one.
+constexpr Duration kBucketCheckLifetime = 1s;
 
 class CatalogSource final : public ReleaseSource {
  public:
@@ -117,11 +119,18 @@ Result<std::unique_ptr<OpenCatalog>> OpenCatalog::open(const CatalogAddress& add
 }
 
 Result<> OpenCatalog::check_store(const ListedRelease& release) {
-  ASSIGN_OR_RETURN(const CatalogState state, read_catalog_state(*database));
+  if (release.is_store_retired) return {};
   ASSIGN_OR_RETURN(BlobStore* const store, stores.get_store(release.store_location));
+  const TimePoint now = TimePoint::clock::now();
+  std::unique_lock lock(check_mutex);
+  if (store->is_remote() && now < check_expiry_times[release.store_location]) return {};
+  lock.unlock();
+  ASSIGN_OR_RETURN(const CatalogState state, read_catalog_state(*database));
   std::optional<EntryName> latest_entry;
   const Result<> result =
       crossflow::check_store(*database, *store, state.stores.at(release.record.store_index), latest_entry);
+  lock.lock();
+  if (result) check_expiry_times[release.store_location] = now + kBucketCheckLifetime;
   if (result) return {};
   return make_error(ErrorCode::Unavailable, "store {}: {}", release.store_location, result.error().message);
 }
@@ -136,6 +145,11 @@ Result<std::unique_ptr<ReleaseSource>> open_release_source(const CatalogAddress&
     return open_exported_log(std::move(store), *options.tenant, address.store_locations);
   }
   auto catalog = OpenCatalog::open(address, DatabaseAccess::Read);
+  const auto gaps =
+      catalog ? (*catalog)->database->read_rows({"SELECT 1 FROM journal_gaps LIMIT 1"}) : std::vector<SqlRow>();
+  if (gaps && !gaps->empty())
+    fmt::print(stderr,
+               "crossflow: warning: the catalog omits the files of lost journal entries; see 'crossflow store lost'\n");
   if (catalog) return std::make_unique<CatalogSource>(std::move(*catalog));
   if (options.socket_path && !options.catalog) return open_api_source(options);
   return make_error(catalog.error().code, "{}{}", catalog.error().message,

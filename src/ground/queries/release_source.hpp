@@ -16,7 +16,7 @@ class ReleaseSource {
   virtual Result<ListedRelease> read_release(const FileKey& key) = 0;
   /// Returns a result of encode_usage_response().
   virtual Result<std::string> read_usage(const std::optional<std::string>& tenant, Period period) = 0;
-  /// As OpenCatalog::check_store(). A tenant cannot read the records for that.
+  /// As OpenCatalog::check_store(). A tenant without the API cannot read the records for that.
   virtual Result<> check_store(const ListedRelease& /*release*/) { return {}; }
 };
 
@@ -41,6 +41,8 @@ struct OpenCatalog {
   std::shared_ptr<Database> database;
   CatalogReader::StoreLocations store_locations;
   StoreSet stores;
+  std::mutex check_mutex = {};
+  std::map<std::string, TimePoint> check_expiry_times = {};  ///< By location.
 };
 
 /// Uses the socket of `options` only if it cannot open the catalog.

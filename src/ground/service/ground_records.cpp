@@ -13,7 +13,7 @@ constexpr Duration kOpeningTimeout = 2s;
 
 }  // namespace
 
-GroundRecords::GroundRecords(std::shared_ptr<Database> database, DeliveryStore& store)
+GroundRecords::GroundRecords(std::shared_ptr<Database> database, CatalogStore& store)
     : store_(store), opening_deadline_(TimePoint::clock::now() + kOpeningTimeout) {
   catalog_->database = std::move(database);
 }
@@ -33,15 +33,14 @@ Result<> GroundRecords::record_event(const std::string& name) {
 }
 
 Result<std::vector<LedgerRecord>> GroundRecords::read_final_records(const FileKey& key) {
-  static const std::string kQuery = fmt::format(
-      "SELECT {} FROM {} WHERE tenant = $1 AND file_id = $2 AND outcome <> 'lost' AND outcome <> 'unresolved'",
-      kFileColumns, kFileTables);
   ASSIGN_OR_RETURN(const auto rows,
-                   query_tenants(key.tenant.empty() ? std::nullopt : std::optional(key.tenant), kQuery, {key.file_id}));
+                   query_tenants(key.tenant.empty() ? std::nullopt : std::optional(key.tenant),
+                                 "SELECT tenant FROM files WHERE tenant = $1 AND file_id = $2 AND outcome <> 'lost'",
+                                 {key.file_id}));
   std::vector<LedgerRecord> records;
   for (const SqlRow& row : rows) {
-    ASSIGN_OR_RETURN(FileRow file, parse_file_row(row));
-    records.push_back(std::move(file.record));
+    ASSIGN_OR_RETURN(auto record, store_.read_proven_record({row[0].get_text(), key.file_id}));
+    if (record) records.push_back(std::move(*record));
   }
   return records;
 }

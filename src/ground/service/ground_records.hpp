@@ -4,6 +4,7 @@
 #include <atomic>
 
 #include "fleet/operations/record_store.hpp"
+#include "ground/catalog/catalog_store.hpp"
 #include "ground/queries/release_source.hpp"
 
 namespace crossflow {
@@ -12,7 +13,7 @@ namespace crossflow {
 class GroundRecords {
  public:
   /// `store` must outlive this object.
-  GroundRecords(std::shared_ptr<Database> database, DeliveryStore& store);
+  GroundRecords(std::shared_ptr<Database> database, CatalogStore& store);
 
   /// As StoreAccess.
   Result<> access_records(const RecordAccessor& access);
@@ -33,7 +34,7 @@ class GroundRecords {
                                             std::vector<SqlValue> parameters);
 
   const std::shared_ptr<OpenCatalog> catalog_ = std::make_shared<OpenCatalog>();
-  DeliveryStore& store_;
+  CatalogStore& store_;
   const TimePoint opening_deadline_;
   std::atomic<bool> has_opened_ = false;
 };

@@ -2,7 +2,9 @@
 
 #include <regex>
 
+#include "base/crypto/pem_file.hpp"
 #include "base/crypto/secure_random.hpp"
+#include "base/crypto/sha256.hpp"
 #include "daemon/runtime/log.hpp"
 #include "ground/catalog/catalog_file.hpp"
 #include "ground/s3/s3_settings.hpp"
@@ -32,18 +34,33 @@ std::string remove_passwords(const std::string& uri) {
   return std::regex_replace(text, std::regex("([?&])(((ssl)?password|[^=&]*%[^=&]*)=[^&]*&?)+"), "$1");
 }
 
+/// Returns a hash of the CA's certificate, without the revocations that its file also holds.
+Result<std::string> read_fleet_id(const NodeConfiguration& configuration) {
+  ASSIGN_OR_RETURN(std::string text, read_certificate_file(configuration.credential_files.ca_certificate));
+  text.erase(0, text.find("-----BEGIN CERTIFICATE"));
+  text.resize(std::min(text.size(), text.find("-----END")));
+  std::erase_if(text, [](unsigned char character) { return std::isspace(character) != 0; });
+  return to_hex(compute_sha256(as_byte_view(text)));
+}
+
 Result<CatalogSettings> configure_catalog(const NodeConfiguration& configuration,
-                                          DeliveryStoreSettings store_settings) {
+                                          const DeliveryStoreSettings& store_settings) {
   const std::string& catalog = configuration.store.catalog;
   if (const std::size_t count = configuration.store.locations.size(); count > kMaxStoreCount)
     return make_error(ErrorCode::InvalidArgument, "store.locations has {} entries, expected at most {}", count,
                       kMaxStoreCount);
   CatalogSettings settings;
+  ASSIGN_OR_RETURN(settings.fleet_id, read_fleet_id(configuration));
+  settings.open_location = [&configuration, store_settings](const std::string& location) -> Result<CatalogLocation> {
+    DeliveryStoreSettings own_settings = store_settings;
+    own_settings.seed = draw_secure_seed();
+    ASSIGN_OR_RETURN(auto store, open_blob_store(location, own_settings));
+    const std::string& uri = configuration.store.catalog;
+    return CatalogLocation{std::move(store), is_postgres_uri(uri) ? remove_passwords(uri) : "",
+                           std::bind_front(authorize_creation, std::cref(configuration), location)};
+  };
   for (const std::string& location : configuration.store.locations) {
-    store_settings.seed = draw_secure_seed();
-    ASSIGN_OR_RETURN(auto store, open_blob_store(location, store_settings));
-    settings.locations.push_back({std::move(store), is_postgres_uri(catalog) ? remove_passwords(catalog) : "",
-                                  std::bind_front(authorize_creation, std::cref(configuration), location)});
+    ASSIGN_OR_RETURN(settings.locations.emplace_back(), settings.open_location(location));
   }
   if (is_postgres_uri(catalog)) {
     ASSIGN_OR_RETURN(settings.database, open_database(catalog, DatabaseAccess::Write));

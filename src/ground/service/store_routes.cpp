@@ -1,12 +1,14 @@
 #include "ground/service/store_routes.hpp"
 
 #include <charconv>
+#include <filesystem>
 #include <nlohmann/json.hpp>
 
 #include "base/core/json_text.hpp"
 #include "daemon/http/http_router.hpp"
 #include "daemon/runtime/log.hpp"
 #include "daemon/runtime/task_queue.hpp"
+#include "ground/catalog/archives.hpp"
 #include "node/ground/store_supervisor.hpp"
 
 namespace crossflow {
@@ -14,11 +16,14 @@ namespace {
 
 using Json = nlohmann::ordered_json;
 
+constexpr std::size_t kLossPageSize = 1000;
+
 Json to_store_json(const StoreReport& report) {
   Json unresolved_files = Json::array();
   for (const FileKey& key : report.unresolved_files)
     unresolved_files.push_back({{"tenant", key.tenant}, {"file_id", key.file_id}});
   return {{"location", report.location},
+          {"state", to_string(report.use)},
           {"id", report.identity ? Json(fmt::format("{:016x}", report.identity->id)) : Json()},
           {"generation", report.identity ? Json(report.identity->generation) : Json()},
           {"fault", report.fault ? Json(report.fault->message) : Json()},
@@ -30,20 +35,79 @@ Result<HttpResponse> list_stores(StoreSupervisor& supervisor, TaskQueue& tasks, 
                                            [&](TimePoint /*now*/) { return supervisor.get_reports(); }));
   Json stores = Json::array();
   for (const StoreReport& report : reports) stores.push_back(to_store_json(report));
-  return HttpResponse{.body = dump_json(Json{{"stores", std::move(stores)}}) + '\n'};
+  return HttpResponse{
+      .body =
+          dump_json(Json{{"catalog", supervisor.get_database()->get_name()}, {"stores", std::move(stores)}}) + '\n'};
+}
+
+Result<std::optional<std::size_t>> parse_number(const HttpRequest& request, const std::string& name) {
+  const std::optional<std::string> text = request.find_parameter(name);
+  if (!text) return std::nullopt;
+  std::size_t number = 0;
+  std::from_chars(text->data(), text->data() + text->size(), number);
+  if (std::to_string(number) == *text) return number;
+  return make_error(ErrorCode::InvalidArgument, "{} is {:?}, expected an unsigned integer", name, *text);
+}
+
+Result<bool> parse_flag(const HttpRequest& request, const std::string& name) {
+  const std::string text = request.find_parameter(name).value_or("false");
+  if (text == "true" || text == "false") return text == "true";
+  return make_error(ErrorCode::InvalidArgument, "{} is {:?}, expected true or false", name, text);
+}
+
+Result<HttpResponse> add_store(StoreSupervisor& supervisor, TaskQueue& tasks, const HttpRequest& request) {
+  std::string location = request.find_parameter("location").value_or("");
+  if ((!location.starts_with('/') && location.find("://") == std::string::npos) || location == "/" ||
+      !validate_utf8("location", location) || location.find_first_of(std::string("\n\0", 2)) != std::string::npos)
+    return make_error(ErrorCode::InvalidArgument, "location is {:?}, expected an absolute path or an s3:// URL",
+                      location);
+  if (location.starts_with('/')) location = std::filesystem::path(location).lexically_normal();
+  ASSIGN_OR_RETURN(const std::size_t index,
+                   tasks.await_callback<std::size_t>([&supervisor, location](auto finish, TimePoint /*now*/) {
+                     supervisor.add_store(location, finish);
+                   }));
+  log_event(LogLevel::Info, "store_added", {{"location", location}});
+  return HttpResponse{.body = dump_json(Json{{"index", index}}) + '\n'};
+}
+
+Result<HttpResponse> retire_store(StoreSupervisor& supervisor, TaskQueue& tasks, const HttpRequest& request) {
+  ASSIGN_OR_RETURN(const auto index, parse_number(request, "index"));
+  ASSIGN_OR_RETURN(const bool is_lost, parse_flag(request, "lost"));
+  if (!index) return make_error(ErrorCode::InvalidArgument, "the parameter index is required");
+  ASSIGN_OR_RETURN(const Retirement retirement,
+                   tasks.await_callback<Retirement>([=, &supervisor](auto finish, TimePoint /*now*/) {
+                     supervisor.retire_store(*index, is_lost, finish);
+                   }));
+  log_event(LogLevel::Warning, "store_retiring", {{"index", *index}, {"state", to_string(retirement.use)}});
+  const Json answer{{"state", to_string(retirement.use)},
+                    {"uploads", retirement.upload_count},
+                    {"releases", retirement.release_counts}};
+  return HttpResponse{.body = dump_json(answer) + '\n'};
+}
+
+Result<HttpResponse> list_losses(StoreSupervisor& supervisor, const HttpRequest& request) {
+  ASSIGN_OR_RETURN(const auto cursor, parse_number(request, "cursor"));
+  ASSIGN_OR_RETURN(const LossReport report, read_losses(*supervisor.get_database(), cursor.value_or(0), kLossPageSize));
+  Json files = Json::array();
+  for (const LossReport::File& file : report.files) {
+    files.push_back({{"tenant", file.key.tenant},
+                     {"file_id", file.key.file_id},
+                     {"name", file.name},
+                     {"size", file.size},
+                     {"satellite", file.satellite},
+                     {"store", file.store_index}});
+  }
+  const Json answer{{"files", std::move(files)},
+                    {"cursor", report.files.size() == kLossPageSize ? Json(report.files.back().file_number) : Json()},
+                    {"journal_gaps", report.journal_gaps},
+                    {"is_complete", report.is_complete}};
+  return HttpResponse{.body = dump_json(answer) + '\n'};
 }
 
 Result<HttpResponse> adopt_stores(StoreSupervisor& supervisor, TaskQueue& tasks, const HttpRequest& request) {
-  std::optional<std::size_t> index;
-  if (const auto text = request.find_parameter("index")) {
-    std::from_chars(text->data(), text->data() + text->size(), index.emplace());
-    if (std::to_string(*index) != *text)
-      return make_error(ErrorCode::InvalidArgument, "index is {:?}, expected an unsigned integer", *text);
-  }
-  const std::string create = request.find_parameter("create").value_or("false");
-  if (create != "true" && create != "false")
-    return make_error(ErrorCode::InvalidArgument, "create is {:?}, expected true or false", create);
-  const auto start_adoption = [&supervisor, index, may_create = create == "true"](auto finish, TimePoint /*now*/) {
+  ASSIGN_OR_RETURN(const auto index, parse_number(request, "index"));
+  ASSIGN_OR_RETURN(const bool may_create, parse_flag(request, "create"));
+  const auto start_adoption = [=, &supervisor](auto finish, TimePoint /*now*/) {
     supervisor.adopt_stores(index, may_create, finish);
   };
   ASSIGN_OR_RETURN(const auto locations, tasks.await_callback<std::vector<std::string>>(start_adoption));
@@ -78,17 +142,17 @@ Result<HttpResponse> resolve_publication(StoreSupervisor& supervisor, TaskQueue&
 }  // namespace
 
 void add_store_routes(HttpRouter& router, StoreSupervisor& supervisor, TaskQueue& tasks) {
-  router.add_route({"GET", "/v1/stores", {}, std::bind_front(list_stores, std::ref(supervisor), std::ref(tasks))});
-  router.add_route({"POST",
-                    "/v1/stores/adopt",
-                    {"index", "create"},
-                    std::bind_front(adopt_stores, std::ref(supervisor), std::ref(tasks))});
-  router.add_route(
-      {"POST", "/v1/stores/skip", {}, std::bind_front(skip_stores, std::ref(supervisor), std::ref(tasks))});
-  router.add_route({"POST",
-                    "/v1/stores/resolve",
-                    {"tenant", "file_id", "outcome"},
-                    std::bind_front(resolve_publication, std::ref(supervisor), std::ref(tasks))});
+  const auto add_route = [&](const char* method, const char* path, std::vector<std::string> parameters, auto handler) {
+    router.add_route(
+        {method, path, std::move(parameters), std::bind_front(handler, std::ref(supervisor), std::ref(tasks))});
+  };
+  add_route("GET", "/v1/stores", {}, list_stores);
+  add_route("POST", "/v1/stores", {"location"}, add_store);
+  add_route("POST", "/v1/stores/retire", {"index", "lost"}, retire_store);
+  add_route("POST", "/v1/stores/adopt", {"index", "create"}, adopt_stores);
+  add_route("POST", "/v1/stores/skip", {}, skip_stores);
+  add_route("POST", "/v1/stores/resolve", {"tenant", "file_id", "outcome"}, resolve_publication);
+  router.add_route({"GET", "/v1/stores/losses", {"cursor"}, std::bind_front(list_losses, std::ref(supervisor))});
 }
 
 }  // namespace crossflow

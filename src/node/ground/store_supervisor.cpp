@@ -39,11 +39,15 @@ StoreSupervisor::StoreSupervisor(const GroundStores& stores, NodeId node, StoreC
       store_(stores.catalog, stores.settings, node),
       poll_time_(now) {
   checks_.push_back({"the catalog", [this] { return guard_.check_catalog(); }, now});
-  for (std::size_t index = 0; index < stores.catalog.locations.size(); ++index) {
-    checks_.push_back({stores.catalog.locations[index].store->get_location(),
+  add_store_checks(now);
+  pass_known_stores(wall_time);  // Another thread can open a store before the first poll.
+}
+
+void StoreSupervisor::add_store_checks(TimePoint now) {
+  for (std::size_t index = checks_.size() - 1; index < guard_.get_locations().size(); ++index) {
+    checks_.push_back({guard_.get_locations()[index].store->get_location(),
                        [this, index] { return guard_.check_store(index); }, now});
   }
-  pass_known_stores(wall_time);  // Another thread can open a store before the first poll.
 }
 
 void StoreSupervisor::allow_announcements() {
@@ -61,6 +65,7 @@ void StoreSupervisor::pass_known_stores(WallTime wall_time) {
 
 void StoreSupervisor::poll(TimePoint now, WallTime wall_time) {
   poll_time_ = now;
+  add_store_checks(now);
   pass_known_stores(wall_time);
   if (get_wake_time().value_or(TimePoint::max()) <= now)
     guard_.set_known_stores(passed_stores_, /*is_urgent=*/false, wall_time);
@@ -114,6 +119,17 @@ void StoreSupervisor::adopt_stores(std::optional<std::size_t> index, bool may_cr
 void StoreSupervisor::skip_failed_stores(AdoptionCallback callback) {
   if (const Result<> result = check_fleet_knowledge(); !result) return callback(tl::make_unexpected(result.error()));
   submit_monitored_call(*monitor_, poll_time_, [this] { return guard_.skip_failed_stores(); }, std::move(callback));
+}
+
+void StoreSupervisor::add_store(const std::string& location, std::function<void(Result<std::size_t>)> callback) {
+  if (const Result<> result = check_fleet_knowledge(); !result) return callback(tl::make_unexpected(result.error()));
+  submit_monitored_call(*monitor_, poll_time_, [=, this] { return guard_.add_store(location); }, std::move(callback));
+}
+
+void StoreSupervisor::retire_store(std::size_t index, bool is_lost, std::function<void(Result<Retirement>)> callback) {
+  if (const Result<> result = check_fleet_knowledge(); !result) return callback(tl::make_unexpected(result.error()));
+  submit_monitored_call(
+      *monitor_, poll_time_, [=, this] { return guard_.retire_store(index, is_lost); }, std::move(callback));
 }
 
 void StoreSupervisor::resolve_publication(const FileKey& key, bool was_published,

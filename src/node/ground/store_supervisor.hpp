@@ -1,6 +1,8 @@
 // Connects a ground node's stores with what the fleet remembers about them, and checks them periodically.
 #pragma once
 
+#include <deque>
+
 #include "base/core/component_fault.hpp"
 #include "fleet/agent/store_checkpoint_replica.hpp"
 #include "ground/catalog/catalog_store.hpp"
@@ -39,6 +41,9 @@ class StoreSupervisor {
   void adopt_stores(std::optional<std::size_t> index, bool may_create, AdoptionCallback callback);
   /// Calls CatalogGuard::skip_failed_stores().
   void skip_failed_stores(AdoptionCallback callback);
+  /// These call those of CatalogGuard.
+  void add_store(const std::string& location, std::function<void(Result<std::size_t>)> callback);
+  void retire_store(std::size_t index, bool is_lost, std::function<void(Result<Retirement>)> callback);
   /// Calls DeliveryStore::resolve_publication().
   void resolve_publication(const FileKey& key, bool was_published, std::function<void(Result<>)> callback);
   /// Competes with the release of `key`, and returns the durable record of the winner. Idempotent.
@@ -63,6 +68,7 @@ class StoreSupervisor {
   /// store in an empty mount point, where a cancellation would prevent no release.
   [[nodiscard]] Result<> check_fleet_knowledge() const;
   void pass_known_stores(WallTime wall_time);
+  void add_store_checks(TimePoint now);
   void poll_catalog();
   void start_check(PeriodicCheck& check, TimePoint now);
   [[nodiscard]] CatalogReport get_catalog_report() const;
@@ -73,7 +79,7 @@ class StoreSupervisor {
   CatalogStore store_;
   CatalogGuard& guard_ = store_.get_guard();
   std::optional<std::uint64_t> catalog_version_;
-  std::vector<PeriodicCheck> checks_;
+  std::deque<PeriodicCheck> checks_;  // The catalog's, and then those of the stores.
   KnownStores passed_stores_;
   std::optional<std::uint64_t> passed_version_;
   bool may_announce_ = false;

@@ -27,13 +27,13 @@ void SlowStoreDetector::add_faults(const std::vector<std::string>& store_names,
         {"slow storage",
          fmt::format("{} for {}. If other ground nodes do not report this, check this node's CPU, disk and "
                      "network; otherwise the storage is too slow for the load",
-                     symptom, store_count_ == 1 ? store_names.at(0) : "most stores")});
+                     symptom, store_count_ == 1 && *slow_indices_.rbegin() == 0 ? store_names.at(0) : "most stores")});
     return;
   }
   for (const std::size_t index : slow_indices_) {
     faults.push_back({fmt::format("slow store {}", index),
                       fmt::format("{}: {}. Files of the other stores are not delayed. Check the store's load and disks",
-                                  store_names.at(index), symptom)});
+                                  index < store_names.size() ? store_names[index] : "an added store", symptom)});
   }
 }
 

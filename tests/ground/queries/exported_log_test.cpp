@@ -20,7 +20,7 @@ class ExportedLogTest : public CatalogTest {
     return file_ids;
   }
 
-  void export_logs() { require_value(exporter.export_logs(catalog.get_reader(), catalog.stores)); }
+  void export_logs() { require_value(exporter.export_logs(catalog.get_reader())); }
 
   /// Continues at query.cursor.
   std::set<std::string> list_new_ids(bool uses_catalog = false) {

@@ -66,7 +66,7 @@ class S3StoreTest : public testing::Test {
     std::vector<std::string> keys = server.list_keys();
     std::erase_if(keys, [](const std::string& key) {
       return key == ".crossflow/format" || key == ".crossflow/catalog" || key.starts_with(".crossflow/epochs/") ||
-             key.starts_with(".crossflow/journal/");
+             key.starts_with(".crossflow/journal/") || key.starts_with(".crossflow/archives/");
     });
     return keys;
   }

@@ -155,4 +155,5 @@ def record_mistake_run(fleet: LocalFleet, seed: int, fault_interval_s: float) ->
             clients[2].change_transfer("cancel", format_key(transfer), transfer["name"])
         return [make_loop(store_operator.resolve_publications, 0.5)]
 
+    fleet.catalog = "sqlite"  # The operator reads it.
     return record_run(fleet, seed, 2, make_mistakes)

@@ -4,10 +4,11 @@ import os
 import random
 import shutil
 import signal
+import sqlite3
 import subprocess
 import time
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager
+from contextlib import closing, contextmanager
 from pathlib import Path
 from urllib.parse import urlencode
 
@@ -15,6 +16,10 @@ from audit.client import Client, File
 from audit.history import Event, History, format_key
 from audit.workload import TENANTS
 from local_fleet import Node, run_crossflow, wait_until
+
+RELEASE_QUERY = "SELECT tenant, file_id FROM files WHERE store_id = ? AND outcome = 'release'"
+PINNED_CLAIM_QUERY = """SELECT tenant, file_id FROM claims JOIN sessions USING (session_id)
+                        WHERE store_id = ? AND claims.state = 'pinned'"""
 
 
 class Operator:
@@ -139,7 +144,7 @@ class StoreOperator(Operator):
 
     def make_mistakes(self) -> None:
         """Only the restored store excuses anything, so it comes last."""
-        mistakes = [self.unmount_store, self.swap_stores, self.delete_ledger_record, self.damage_staging]
+        mistakes = [self.unmount_store, self.swap_stores, self.delete_journal_entry, self.damage_staging]
         for make_mistake in self.random.sample(mistakes, len(mistakes)) + [self.restore_store]:
             store = self.random.choice(self.tenant.store_directories)
             self.wait_for_receipt(store, known_keys=set())
@@ -161,10 +166,16 @@ class StoreOperator(Operator):
             for process in processes:
                 process.send_signal(signal.SIGCONT)
 
+    def query_keys(self, store: Path, query: str) -> set[str]:
+        [path] = store.parent.glob("catalog-*.sqlite")
+        with closing(sqlite3.connect(f"file:{path}?mode=ro", uri=True, timeout=60)) as catalog:
+            rows = catalog.execute(query, [self.tenant.store_directories.index(store)])
+            return {f"{tenant}/{file_id}" for tenant, file_id in rows}
+
     def wait_for_receipt(self, store: Path, known_keys: set[str]) -> None:
         """Only a receipt for a file of `store` that is not in `known_keys` counts."""
         def has_receipt() -> bool:
-            keys = list_ledger_keys(store) - known_keys
+            keys = self.query_keys(store, RELEASE_QUERY) - known_keys
             return any(event.outcome == "acknowledged" and event.key in keys for event in self.history)
 
         wait_until(has_receipt)
@@ -189,29 +200,29 @@ class StoreOperator(Operator):
                 volume.rename(other_store)
 
         swap_directories()
-        self.require_fault(self.ground_nodes, "list the same stores in the same order")
+        self.require_fault(self.ground_nodes, "but is listed as store")
         swap_directories()
 
-    def delete_ledger_record(self, store: Path) -> None:
-        """The record is in whichever store its file ID selects."""
-        self.record_mistake("ledger_partly_deleted")
+    def delete_journal_entry(self, store: Path) -> None:
+        """The entry is in whichever store has taken the file."""
+        self.record_mistake("journal_partly_deleted")
         file = File(TENANTS[0], "unrecorded", "unrecorded", b"submitted twice")
         key = file.key
         wait_until(lambda: self.client.submit_by_http(file, "urgent") == "accepted")
         wait_until(lambda: any((event.key, event.outcome) == (key, "acknowledged") for event in self.history))
-        [path] = store.parent.glob(f"*/.crossflow/ledger/{key}.json")
-        backup = path.rename(store.with_suffix(".json"))
-        result = run_crossflow("releases", "list", *self.tenant.format_store_options(), exit_code=1)
-        assert f"LOST: the ledger record of {key}" in result.stderr, result.stderr
+        paths = [path for path in store.parent.glob("store-?/.crossflow/journal/*/[0-9]*")
+                 if file.file_id.encode() in path.read_bytes()]
+        backups = [path.rename(store.with_suffix(f".entry-{index}")) for index, path in enumerate(paths)]
         wait_until(lambda: self.client.submit_by_http(file, "urgent") == "accepted")
-        self.require_fault(self.ground_nodes, key)
-        backup.rename(path)
+        self.require_fault(self.ground_nodes, "has no intact .crossflow/journal")
+        for backup, path in zip(backups, paths):
+            backup.rename(path)
 
     def damage_staging(self, store: Path) -> None:
-        """An upload has its attempt's name until its verification starts, after which damage is not detectable."""
+        """An upload is in staging/ until its verification starts, after which damage is not detectable."""
         def damage_uploads() -> bool:
             with self.pause_store_users():
-                paths = [path for path in store.glob(".crossflow/staging/*/*/u*") if path.stat().st_size]
+                paths = [path for path in store.glob(".crossflow/staging/*/*/content") if path.stat().st_size]
                 for path in paths:
                     with path.open("r+b") as file:
                         file.write(self.random.randbytes(path.stat().st_size))
@@ -222,11 +233,10 @@ class StoreOperator(Operator):
         time.sleep(1)
         self.record_mistake("staging_deleted")
         with self.pause_store_users():
-            shutil.rmtree(store / ".crossflow" / self.random.choice(["staging", "progress", "elections"]),
-                          ignore_errors=True)
+            shutil.rmtree(store / ".crossflow/staging", ignore_errors=True)
 
     def resolve_publications(self) -> None:
-        """Asks the tenant about each committed file that the deletion of staging has left without evidence."""
+        """Asks the tenant about each file that the restore has left without evidence."""
         for node in self.ground_nodes:
             stores = node.send_request("GET", "/v1/stores").json["stores"]
             for file in [file for store in stores for file in store["unresolved_files"]]:
@@ -239,29 +249,15 @@ class StoreOperator(Operator):
         with self.pause_store_users():
             backup = store.with_suffix(".backup")
             subprocess.run(["cp", "--archive", store, backup], check=True)  # A tombstone can be a device node.
-        self.wait_for_receipt(store, list_ledger_keys(backup))
+            known_keys = self.query_keys(store, RELEASE_QUERY)
+        self.wait_for_receipt(store, known_keys)
         self.record_mistake("store_restored")
         with self.pause_store_users():
-            lost_paths = list_ledger_paths(store) - list_ledger_paths(backup)
-            self.history.extend([Event("record_loss", key=key) for key in set(map(parse_ledger_key, lost_paths))])
+            # The catalog has every other release. These may have been renamed, and only the lost store shows that.
+            self.history.extend(Event("record_loss", key=key) for key in self.query_keys(store, PINNED_CLAIM_QUERY))
             store.rename(store.with_suffix(".lost"))
             backup.rename(store)
         self.require_fault(self.ground_nodes[:1], "store adopt")
         index = str(self.tenant.store_directories.index(store))
         wait_until(lambda: "Adopted" in run_crossflow("store", "adopt", "--index", index, "--socket",
                                                       self.ground_nodes[0].socket_path).stdout)
-
-
-def list_ledger_paths(store: Path) -> set[Path]:
-    """Includes the proofs of publication."""
-    ledger = store / ".crossflow/ledger"
-    return {path.relative_to(ledger) for path in ledger.glob("*/*")}
-
-
-def parse_ledger_key(path: Path) -> str:
-    """`path` is TENANT/FILE_ID.json or TENANT/.FILE_ID.ATTEMPT.KIND."""
-    return f"{path.parent}/{path.name[1:].rsplit('.', 2)[0] if path.name.startswith('.') else path.stem}"
-
-
-def list_ledger_keys(store: Path) -> set[str]:
-    return set(map(parse_ledger_key, list_ledger_paths(store)))

@@ -1,0 +1,202 @@
+// The part of Recovery that accepts a restored, lost or replaced catalog or store on an operator's word.
+#include <thread>
+
+#include "ground/catalog/archives.hpp"
+#include "ground/catalog/recovery.hpp"
+#include "ground/catalog/session_closer.hpp"
+
+namespace crossflow {
+
+auto Recovery::read_epoch_records(const CatalogState& state) -> Result<RecordedStores> {
+  RecordedStores recorded{.rows = state.stores};
+  locations_.set_stores(recorded.rows);
+  std::uint64_t epoch = state.epoch;
+  std::vector<Result<std::optional<EpochRecord>>> results;
+  const auto is_in_service = [&](std::size_t index) {
+    return index >= recorded.rows.size() || recorded.rows[index].is_in_service();
+  };
+  for (std::size_t index = 0; index < locations_.size(); ++index) {
+    const auto& record =
+        results.emplace_back(is_in_service(index) ? read_latest_epoch_record(*locations_[index].store) : std::nullopt);
+    if (!record || !*record || (*record)->epoch <= epoch) continue;
+    if (!state.stores.empty() && (*record)->stores[0].identity.lineage_id != state.stores[0].identity.lineage_id &&
+        (*record)->stores[0].adoption_epoch <= state.stores[0].adoption_epoch)
+      continue;  // It belongs to another fleet.
+    // The latest record tells which stores have been added or retired.
+    epoch = (*record)->epoch;
+    recorded.rows.resize(std::max(recorded.rows.size(), (*record)->stores.size()));
+    std::ranges::copy((*record)->stores, recorded.rows.begin());
+    locations_.set_stores(recorded.rows);
+  }
+  for (std::size_t index = 0; index < locations_.size(); ++index) {
+    if (!results[index] && is_in_service(index)) {
+      return make_error(results[index].error().code, "store {}: {}", locations_[index].store->get_location(),
+                        results[index].error().message);
+    }
+    recorded.records.push_back(is_in_service(index) ? *results[index] : std::nullopt);
+  }
+  return recorded;
+}
+
+Result<std::vector<std::size_t>> Recovery::adopt_stores(std::optional<std::size_t> store_index, bool may_create,
+                                                        const KnownStores& known, WallTime now,
+                                                        Duration challenge_duration) {
+  ASSIGN_OR_RETURN(const CatalogState stored_state, read_state());
+  ASSIGN_OR_RETURN(const auto sessions, database_.read_rows({"SELECT 1 FROM sessions LIMIT 1"}));
+  // A node without any memory can have created this catalog together with a store in an empty mount point.
+  CatalogState state = stored_state;
+  if (sessions.empty() && !std::ranges::all_of(state.stores, [&](const StoreRow& row) {
+        return check_identity(known, row.identity).has_value();
+      }))
+    state = {};
+  ASSIGN_OR_RETURN(const RecordedStores recorded, read_epoch_records(state));
+  std::uint64_t epoch = stored_state.epoch + 1;
+  Statements statements{make_loss_statement()};
+  for (const std::optional<EpochRecord>& record : recorded.records) {
+    if (!record) continue;
+    epoch = std::max(epoch, record->epoch + 1);
+    statements.push_back({"INSERT INTO epochs VALUES ($1, $2) ON CONFLICT DO NOTHING", {record->epoch, record->nonce}});
+  }
+  for (const auto& [identity, heads] : known) {
+    if (identity.count != kMaxStoreCount) continue;
+    for (const auto& [session, number] : heads) epoch = std::max(epoch, get_session_epoch(get_session_id(session)) + 1);
+  }
+  CatalogState adopted{.epoch = stored_state.epoch};
+  std::vector<std::size_t> faulty_indices;
+  for (std::size_t index = 0; index < locations_.size(); ++index) {
+    if (index < recorded.rows.size() && !recorded.rows[index].is_in_service()) {
+      adopted.stores.push_back(recorded.rows[index]);
+      continue;
+    }
+    const std::string location = locations_[index].store->get_location();
+    const std::optional<EpochRecord>& record = recorded.records[index];
+    const Result<StoreRow> row = adopt_store(state, index, record, epoch, may_create, known, now);
+    if (!row) return make_error(row.error().code, "store {}: {}", location, row.error().message);
+    if (row->adoption_epoch == epoch && store_index.value_or(index) != index)
+      return make_error(ErrorCode::Conflict, "store {} needs an adoption too, so omit the index", location);
+    adopted.stores.push_back(*row);
+    if (index < recorded.rows.size()) adopted.stores.back().use = recorded.rows[index].use;
+    // If the store vanishes before its recovery, its empty mount point must not pass for a new store.
+    if (record) adopted.stores.back().recorded_epoch = record->epoch;
+    if (row->adoption_epoch == epoch) RETURN_IF_ERROR(add_loss_statements(index, known, statements));
+    if (row->adoption_epoch == epoch || index >= state.stores.size() || !is_own_catalog(state, known) ||
+        !check_store_and_heads(state.stores[index], {}))
+      faulty_indices.push_back(index);
+  }
+  if (faulty_indices.empty()) return faulty_indices;
+  for (const StoreRow& row : adopted.stores) {
+    if (!row.is_in_service())
+      statements.push_back(make_archive_move(row.identity.index, find_active_store(adopted).value_or(0)));
+  }
+  RETURN_IF_ERROR(challenge_stores(stored_state, faulty_indices, recorded.records, challenge_duration));
+  RETURN_IF_ERROR(start_epoch(adopted, epoch, std::move(statements)));
+  return faulty_indices;
+}
+
+Result<> Recovery::add_loss_statements(std::size_t store_index, const KnownStores& known, Statements& statements) {
+  statements.push_back(make_archive_move(store_index, store_index));
+  // If the catalog has lost the end of a session too, only the fleet knows of it.
+  for (const auto& [identity, heads] : known) {
+    if (identity.index != store_index || identity.count != kMaxStoreCount) continue;
+    for (const auto& [session, number] : heads) {
+      const Result<> result = check_batch_entry(*locations_[store_index].store, session, number);
+      RETURN_IF_ERROR(ignore_error(ErrorCode::Conflict, result));
+      ASSIGN_OR_RETURN(const auto rows,
+                       database_.read_rows({"SELECT 1 FROM sessions WHERE session_id = $1 AND last_batch_entry >= $2",
+                                            {get_session_id(session), number}}));
+      if (!result && rows.empty())
+        statements.push_back(make_gap_insertion(get_entry_key(session, number), session, store_index));
+    }
+  }
+  return {};
+}
+
+/// The fault may be this node's alone. Another node then shares either its catalog or its store, and answers there.
+Result<> Recovery::challenge_stores(const CatalogState& state, std::span<const std::size_t> indices,
+                                    std::span<const std::optional<EpochRecord>> records, Duration duration) {
+  if (duration == Duration()) return {};
+  for (const std::size_t index : indices) {
+    RETURN_IF_ERROR(database_.run_write({{"UPDATE stores SET is_challenged = 1 WHERE store_id = $1", {index}}}));
+    if (records[index])
+      RETURN_IF_ERROR(
+          ignore_error(ErrorCode::AlreadyExists, locations_[index].store->create_record(kChallengeKey, "")));
+  }
+  std::this_thread::sleep_for(duration);
+  ASSIGN_OR_RETURN(const CatalogState later_state, read_state());
+  if (later_state.epoch != state.epoch || later_state.stores.size() != state.stores.size())
+    return make_error(ErrorCode::Unavailable, "the catalog has changed during the adoption");
+  for (const std::size_t index : indices) {
+    BlobStore& store = *locations_[index].store;
+    ASSIGN_OR_RETURN(const bool has_record, records[index] ? store.has_record(kChallengeKey) : true);
+    if (has_record && (index >= state.stores.size() || later_state.stores[index].is_challenged)) continue;
+    return make_error(
+        ErrorCode::Conflict,
+        "another running ground node uses store {}. Give this node the same catalog and volume, or stop that one",
+        store.get_location());
+  }
+  return {};
+}
+
+Result<StoreRow> Recovery::adopt_store(const CatalogState& state, std::size_t store_index,
+                                       const std::optional<EpochRecord>& record, std::uint64_t epoch, bool may_create,
+                                       const KnownStores& known, WallTime now) {
+  BlobStore& store = *locations_[store_index].store;
+  const bool is_listed = store_index < state.stores.size();
+  const StoreRow new_row = draw_store_row(store_index, now);
+  StoreRow row = is_listed ? state.stores[store_index] : new_row;
+  if (record) {
+    const StoreRow& recorded_row = record->stores[record->store_index];
+    // The sessions of another fleet could have the IDs of this catalog's.
+    if (record->store_index != store_index ||
+        (is_listed && recorded_row.identity.lineage_id != row.identity.lineage_id))
+      return make_error(ErrorCode::Conflict, "it is another store than the catalog's store {}", store_index + 1);
+    if (!is_listed || recorded_row.adoption_epoch > row.adoption_epoch) row = recorded_row;
+  }
+  ASSIGN_OR_RETURN(const bool has_store, has_catalog_store(store));
+  ASSIGN_OR_RETURN(const auto sessions, list_sessions(store));
+  // A node without any memory can have created a store in an empty mount point.
+  if ((!has_store || (sessions.empty() && !check_identity(known, row.identity))) && !may_create) {
+    return make_error(
+        ErrorCode::Conflict,
+        "it is empty. If it is new, or the fleet's store is lost for good, repeat the command with --create");
+  }
+  if (const auto& authorize_creation = locations_[store_index].authorize_creation; !has_store && authorize_creation)
+    RETURN_IF_ERROR(authorize_creation(/*is_adoption=*/true));
+  row.location = new_row.location;
+  Result<> result = record && record->epoch >= row.recorded_epoch ? check_identity(known, row.identity)
+                                                                  : make_error(ErrorCode::Conflict, "");
+  if (result) result = check_journal(row, known);
+  if (result) return row;
+  if (result.error().code != ErrorCode::Conflict) return tl::make_unexpected(result.error());
+
+  StoreIdentity identity = new_row.identity;
+  identity.generation = row.identity.generation + 1;
+  identity.lineage_id = row.identity.lineage_id;
+  for (const auto& [other, heads] : known) {
+    identity.generation = std::max(identity.generation, other.generation + 1);
+    // Only a lineage that the fleet knows lets the new identity replace the old one.
+    if (are_competing(identity, other)) identity.lineage_id = other.lineage_id;
+  }
+  return StoreRow{.identity = identity, .location = row.location, .adoption_epoch = epoch};
+}
+
+Result<> Recovery::check_journal(const StoreRow& row, const KnownStores& known) {
+  BlobStore& store = *locations_[row.identity.index].store;
+  HistoryHeads heads = known.contains(row.identity) ? known.at(row.identity) : HistoryHeads();
+  for (const auto& [session, number] : heads) RETURN_IF_ERROR(check_batch_entry(store, session, number));
+  ASSIGN_OR_RETURN(const auto rows, database_.read_rows({"SELECT node_id, session_id, nonce, last_entry FROM sessions"
+                                                         " WHERE store_id = $1",
+                                                         {row.identity.index}}));
+  for (const SqlRow& session : rows) {
+    std::uint64_t& number = heads[parse_session_name(session)];
+    number = std::max(number, session[3].get_unsigned());
+  }
+  ASSIGN_OR_RETURN(const auto sessions, list_sessions(store));
+  for (const SessionName& session : sessions) heads.try_emplace(session);
+  for (const auto& [session, number] : heads) {
+    if (!row.may_lack_session(get_session_id(session))) RETURN_IF_ERROR(check_entries(store, session, number));
+  }
+  return {};
+}
+
+}  // namespace crossflow

@@ -1,0 +1,144 @@
+// The part of Recovery that adds and retires stores. Each change starts an epoch, whose records tell a rebuild of it.
+#include "ground/catalog/archives.hpp"
+#include "ground/catalog/recovery.hpp"
+#include "ground/database/schema.hpp"
+
+namespace crossflow {
+namespace {
+
+/// Says what keeps a draining store from its retirement. Fails unless the store is the fleet's.
+Result<Retirement> count_remaining_files(Database& database, BlobStore& store, const StoreRow& row) {
+  ASSIGN_OR_RETURN(const StatementResults results,
+                   database.run_read({{"SELECT tenant FROM tenants"},
+                                      {"SELECT COUNT(*) FROM uploads WHERE store_id = $1 AND staging_hash IS NOT NULL",
+                                       {row.identity.index}}}));
+  Retirement retirement{.use = row.use, .upload_count = results[1].rows[0][0].get_unsigned()};
+  for (const SqlRow& tenant : results[0].rows) {
+    ASSIGN_OR_RETURN(const std::size_t count, store.count_releases(tenant[0].get_text()));
+    if (count > 0) retirement.release_counts[tenant[0].get_text()] = count;
+  }
+  std::optional<EntryName> latest_entry;  // An empty mount point has no files either.
+  return check_store(database, store, row, latest_entry).map([&] { return retirement; });
+}
+
+void add_upload_removal(std::size_t store_index, Statements& statements) {
+  statements.push_back(
+      {"DELETE FROM segments WHERE upload_id IN (SELECT upload_id FROM uploads WHERE store_id = $1)", {store_index}});
+  statements.push_back({"DELETE FROM uploads WHERE store_id = $1", {store_index}});
+}
+
+}  // namespace
+
+Result<CatalogState> Recovery::change_store(CatalogState state, const StoreRow& row, const KnownStores& known,
+                                            WallTime now, Statements statements) {
+  const std::size_t index = row.identity.index;
+  state.stores.resize(std::max(state.stores.size(), index + 1));
+  state.stores[index] = row;
+  statements.push_back(make_epoch_assertion(state.epoch));
+  RETURN_IF_ERROR(start_epoch(state, state.epoch + 1, std::move(statements)));
+  ASSIGN_OR_RETURN(state, open_catalog(known, now));
+  if (index < state.stores.size() && state.stores[index].identity == row.identity && state.stores[index].use == row.use)
+    return state;
+  return make_error(ErrorCode::Unavailable, "the catalog has changed meanwhile; repeat the command");
+}
+
+Result<std::size_t> Recovery::add_store(const std::string& name, const KnownStores& known, WallTime now) {
+  ASSIGN_OR_RETURN(const CatalogState state, open_catalog(known, now));
+  ASSIGN_OR_RETURN(const CatalogLocation location, locations_.open_location(name));
+  BlobStore& store = *location.store;
+  for (StoreRow row : state.stores) {
+    if (!row.is_in_service()) continue;
+    const std::string own_name = locations_[row.identity.index].store->get_location();
+    if (own_name == store.get_location()) {
+      if (std::exchange(row.use, StoreUse::Active) != StoreUse::Active)
+        RETURN_IF_ERROR(change_store(state, row, known, now));
+      return row.identity.index;
+    }
+    if (store.get_location().starts_with(own_name + "/") || own_name.starts_with(store.get_location() + "/"))
+      return make_error(ErrorCode::InvalidArgument, "it overlaps the store {}", own_name);
+  }
+  const std::size_t index = state.stores.size();
+  if (index == kMaxStoreCount)
+    return make_error(ErrorCode::InvalidArgument, "the fleet has had {} stores, which is the limit", index);
+  StoreRow row = draw_store_row(index, now);
+  ASSIGN_OR_RETURN(const auto record, read_latest_epoch_record(store));
+  ASSIGN_OR_RETURN(const auto nonces, database_.read_rows({"SELECT nonce FROM epochs WHERE epoch = $1",
+                                                           {record ? record->epoch : state.epoch}}));
+  // A record of this catalog with the next index is that of an interrupted call.
+  if (record && (record->store_index != index || std::ranges::count(nonces, SqlRow{record->nonce}) == 0))
+    return make_error(ErrorCode::Conflict, "it already holds a delivery store; name an empty location");
+  if (record) row = record->stores[index];
+  if (!record && location.authorize_creation) RETURN_IF_ERROR(location.authorize_creation(/*is_adoption=*/true));
+  row.location = store.get_location();
+  row.recorded_epoch = record ? record->epoch : state.epoch;
+  // The store precedes its row, so that no node that lacks its volume creates it in a mount point.
+  if (!record) {
+    if (nonces.empty()) return make_error(ErrorCode::Unavailable, "the catalog has been restored");
+    EpochRecord first_record{state.epoch, nonces[0][0].get_unsigned(), state.stores, index};
+    first_record.stores.push_back(row);
+    RETURN_IF_ERROR(
+        write_epoch_record(store, first_record, get_catalog_pointer(database_, location), /*may_create=*/true));
+  }
+  RETURN_IF_ERROR(store.probe_write_access(1));
+  return change_store(state, row, known, now).map([&](const CatalogState&) { return index; });
+}
+
+Result<Retirement> Recovery::retire_store(std::size_t store_index, bool is_lost, const KnownStores& known, WallTime now,
+                                          Duration challenge_duration) {
+  ASSIGN_OR_RETURN(CatalogState state, open_catalog(known, now));
+  if (store_index >= state.stores.size())
+    return make_error(ErrorCode::InvalidArgument, "index is {}, expected less than {}", store_index,
+                      state.stores.size());
+  StoreRow row = state.stores[store_index];
+  const BatchResults checks = check_stores(state, {}, /*has_timeout=*/true);
+  const auto successor = std::ranges::find_if(state.stores, [&](const StoreRow& other) {
+    return other.use == StoreUse::Active && other.identity.index != store_index && checks[other.identity.index];
+  });
+  if (successor == state.stores.end())
+    return make_error(ErrorCode::Conflict, "no other store works and takes new files; run 'crossflow store add' first");
+  const std::size_t successor_index = successor->identity.index;
+  const auto write_archives = [&](std::size_t index) {
+    return complete_archives(database_, *locations_[index].store, state, index, now);
+  };
+  Statements statements;
+  add_upload_removal(store_index, statements);
+
+  if (row.is_in_service() && is_lost) {
+    if (checks[store_index]) return make_error(ErrorCode::Conflict, "store {} works, so omit --lost", row.location);
+    const std::vector<std::optional<EpochRecord>> records(state.stores.size());
+    RETURN_IF_ERROR(challenge_stores(state, {&store_index, 1}, records, challenge_duration));
+    statements.insert(statements.end(),
+                      {{"DELETE FROM claims WHERE session_id IN (SELECT session_id FROM sessions WHERE store_id = $1)",
+                        {store_index}},
+                       {"UPDATE sessions SET state = 'closed' WHERE store_id = $1", {store_index}},
+                       make_archive_move(store_index, successor_index)});
+    row.use = StoreUse::Lost;
+    ASSIGN_OR_RETURN(state, change_store(state, row, known, now, statements));
+  }
+  if (!row.is_in_service()) return write_archives(successor_index).map([&] { return Retirement{row.use}; });
+
+  RETURN_IF_ERROR(checks[store_index]);
+  const bool was_active = std::exchange(row.use, StoreUse::Draining) == StoreUse::Active;
+  BlobStore& store = *locations_[store_index].store;
+  ASSIGN_OR_RETURN(Retirement retirement, count_remaining_files(database_, store, row));
+  // The new epoch also closes the store's sessions, after which only an upload can add a file.
+  if (was_active || retirement.is_empty()) {
+    ASSIGN_OR_RETURN(state, change_store(state, row, known, now));
+    row = state.stores[store_index];
+    ASSIGN_OR_RETURN(retirement, count_remaining_files(database_, store, row));
+  }
+  if (!retirement.is_empty()) return retirement;
+  RETURN_IF_ERROR(write_archives(store_index));  // That records what an earlier restore has lost.
+  RETURN_IF_ERROR(write_in_epoch(database_, state.epoch, {make_archive_move(store_index, successor_index)}));
+  RETURN_IF_ERROR(write_archives(successor_index));
+  statements.push_back(
+      make_assertion("NOT EXISTS (SELECT 1 FROM sessions WHERE store_id = $1 AND (state <> 'closed' OR archive_time = "
+                     "0 OR session_id > $2))",
+                     {store_index, state.epoch << kSessionSequenceBits}));
+  row.use = StoreUse::Retired;
+  return change_store(state, row, known, now, std::move(statements)).map([](const CatalogState&) {
+    return Retirement{StoreUse::Retired};
+  });
+}
+
+}  // namespace crossflow
