@@ -75,7 +75,12 @@ It is the one exception to the short exposure, and a satellite that has learned 
 - The ring's fuzzer found that a damaged signature of a member was never repaired, so two nodes replaced each other's keys forever.
 - A period of 2 s failed one of 3,000 seeds, because a congested mesh delayed each header beyond its key's life. The trials now use 5 s, 10 s or a day.
 
+With those periods, 4,000 new seeds lost no file and finished every transfer. In 965 of them a segment met an unknown key. Fifteen failed in the separate trial of tenant deliveries, which has no streams.
+Five fuzz targets that cover the envelope, the ring and the announcements ran for 100 s each without a further finding; the slowest, with whole nodes, made only 404 executions.
+
 ## Results
+
+32 ground nodes that start together on SQLite have the same keys within 1.5 s, after 65 writes of the ring.
 
 Three alternating runs on a shared machine with a load of 40 to 70: 30 files of 50 MB from a spool through a station into MinIO, without loss. CPU s/GB.
 

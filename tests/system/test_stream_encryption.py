@@ -170,7 +170,9 @@ def test_upgraded_fleet_starts_to_encrypt_and_continues_after_a_rollback(fleet: 
     operator = Operator(fleet, "ground")
     expected = {"source": "off", "relay-0": "off", "station": "unsupported", "ground": "daily"}
     wait_until(lambda: get_encryption(operator) == expected)
-    assert "Upgrade these nodes for end-to-end encryption: station\n" in operator.run_command("status").stdout
+    status = operator.run_command("status").stdout
+    assert "Upgrade these nodes for end-to-end encryption: station\n" in status
+    assert "End-to-end encryption is off on: relay-0 source\n" in status
 
     restart_node(station, None)
     wait_until(lambda: set(get_encryption(operator).values()) == {"daily"})

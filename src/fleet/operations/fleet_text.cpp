@@ -72,7 +72,9 @@ std::string format_encryption(const Json& nodes) {
                                      std::pair("installation", "Without the ground's rotating keys")}) {
     std::string names;
     for (const Json& node : nodes) {
-      if (node.value("encryption", "") == state) names += ' ' + get_cell(node, "name");
+      // Any node can hold the keys back, but only a satellite encrypts.
+      const bool is_relevant = node.at("role") == "satellite" || std::string_view(state) == "unsupported";
+      if (is_relevant && node.value("encryption", "") == state) names += ' ' + get_cell(node, "name");
     }
     if (!names.empty()) text += mask_control_characters(fmt::format("{}:{}", label, names)) + '\n';
   }
