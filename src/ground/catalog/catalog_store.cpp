@@ -454,14 +454,14 @@ Result<> CatalogStore::resolve_publication(const FileKey& key, std::optional<boo
   return guard_.check_catalog();
 }
 
-bool CatalogStore::is_remote(std::size_t /*store_index*/) const {
+bool CatalogStore::is_remote() const {
   for (std::size_t index = 0; index < get_content_store_count(); ++index) {
     if (get_blob_store(index).is_remote()) return true;
   }
   return false;
 }
 
-Result<> CatalogStore::probe_write_access(std::size_t /*store_index*/, std::uint64_t byte_count) {
+Result<> CatalogStore::probe_write_access(std::uint64_t byte_count) {
   ASSIGN_OR_RETURN(const auto state, guard_.acquire_state());
   if (const auto results = transactions_.run_write(
           {make_epoch_assertion(state->epoch), {"UPDATE catalog_state SET claim_number = claim_number + 1"}});

@@ -30,9 +30,7 @@ class CatalogStore final : public DeliveryStore {
   Result<LedgerRecord> cancel_file(const DeliveryKey& key) override;
   Result<> discard_upload(const DeliveryKey& upload_key) override;
   Result<std::size_t> collect_staging(WallTime now) override;
-  [[nodiscard]] std::uint64_t get_closure_count(std::size_t /*store_index*/) const override {
-    return guard_.get_closure_count();
-  }
+  [[nodiscard]] std::uint64_t get_closure_count() const override { return guard_.get_closure_count(); }
   [[nodiscard]] std::vector<FileKey> list_unresolved_files() override;
   Result<> resolve_publication(const FileKey& key, std::optional<bool> was_published) override;
   [[nodiscard]] std::size_t get_content_store_count() const override { return guard_.get_locations().size(); }
@@ -43,9 +41,9 @@ class CatalogStore final : public DeliveryStore {
                                                  WallTime now) override {
     return uploads_.report_stalled_store(content_store_index, files, now);
   }
-  [[nodiscard]] bool is_remote(std::size_t store_index) const override;
+  [[nodiscard]] bool is_remote() const override;
   /// Succeeds if the catalog and any store take a write.
-  Result<> probe_write_access(std::size_t store_index, std::uint64_t byte_count) override;
+  Result<> probe_write_access(std::uint64_t byte_count) override;
   Result<std::vector<std::string>> list_tenants() override;
   Result<std::vector<std::string>> list_file_ids(const std::string& tenant) override;
   Result<std::optional<LedgerRecord>> read_record(const FileKey& key) override;

@@ -94,44 +94,34 @@ class DeliveryStore {
   /// Competes with release for the file ID, and returns the record of the winner.
   virtual Result<LedgerRecord> cancel_file(const DeliveryKey& key) = 0;
   /// Removes the staging of an upload that its source has aborted. The file ID stays usable.
-  virtual Result<> discard_upload(const DeliveryKey& /*upload_key*/) { return {}; }
+  virtual Result<> discard_upload(const DeliveryKey& upload_key) = 0;
   /// Completes interrupted publications, and removes staging that lost its file ID or whose lease has expired. Returns
   /// the number of attempts removed. Call it at start-up and then every few minutes.
   virtual Result<std::size_t> collect_staging(WallTime now) = 0;
 
   /// Does not block. Increases when the store is found to be wrong or incomplete, or is replaced. The records that were
   /// returned until then must lead to no further receipt.
-  [[nodiscard]] virtual std::uint64_t get_closure_count(std::size_t /*store_index*/) const { return 0; }
+  [[nodiscard]] virtual std::uint64_t get_closure_count() const = 0;
   /// Does not block. Returns the files for which calls of this process fail, because the store cannot tell whether
   /// their tenant has had them.
-  [[nodiscard]] virtual std::vector<FileKey> list_unresolved_files() { return {}; }
+  [[nodiscard]] virtual std::vector<FileKey> list_unresolved_files() = 0;
   /// Records an operator's answer for such a file, and fails with Conflict for any other. Without an answer, it only
   /// updates the list.
-  virtual Result<> resolve_publication(const FileKey& /*key*/, std::optional<bool> /*was_published*/) {
-    return make_error(ErrorCode::InvalidArgument, "this store cannot resolve publications");
-  }
+  virtual Result<> resolve_publication(const FileKey& key, std::optional<bool> was_published) = 0;
 
-  /// File IDs can be spread over several stores, which fail independently.
-  [[nodiscard]] virtual std::size_t get_store_count() const { return 1; }
-  [[nodiscard]] virtual DeliveryStore& get_store(std::size_t /*store_index*/) { return *this; }
-  [[nodiscard]] virtual std::size_t get_store_index(const FileKey& /*key*/) const { return 0; }
-  /// The stores that hold content, each with its own speed. They differ from the above if the calls choose among them.
-  [[nodiscard]] virtual std::size_t get_content_store_count() const { return get_store_count(); }
+  /// The stores that hold content, each with its own speed. Each call chooses among them.
+  [[nodiscard]] virtual std::size_t get_content_store_count() const = 0;
   /// Does not block. Returns the content store that further writes of `key` go to, or nullopt if that is not known yet.
-  [[nodiscard]] virtual std::optional<std::size_t> find_content_store_index(const FileKey& key) const {
-    return get_store_index(key);
-  }
+  [[nodiscard]] virtual std::optional<std::size_t> find_content_store_index(const FileKey& key) const = 0;
   /// Call it about every second while writes to that content store take seconds. It does not access that store. New
   /// files of all nodes then avoid it. Returns those of `files` whose further segments go to another store.
-  virtual Result<std::set<FileKey>> report_stalled_store(std::size_t /*content_store_index*/,
-                                                         const std::set<FileKey>& /*files*/, WallTime /*now*/) {
-    return {};
-  }
+  virtual Result<std::set<FileKey>> report_stalled_store(std::size_t content_store_index,
+                                                         const std::set<FileKey>& files, WallTime now) = 0;
   /// True if each operation of the store waits for a network request, so that many calls must overlap.
-  [[nodiscard]] virtual bool is_remote(std::size_t /*store_index*/) const { return false; }
+  [[nodiscard]] virtual bool is_remote() const = 0;
   /// Durably creates and then removes a record of `byte_count` > 0 bytes that belongs to no tenant. This distinguishes
   /// an outage of the store from an error of one file.
-  virtual Result<> probe_write_access(std::size_t store_index, std::uint64_t byte_count) = 0;
+  virtual Result<> probe_write_access(std::uint64_t byte_count) = 0;
 
   /// These need only read access and sync nothing, so they must not lead to a receipt. Lists are sorted.
   virtual Result<std::vector<std::string>> list_tenants() = 0;
@@ -142,9 +132,7 @@ class DeliveryStore {
   /// Opens a released file for reading. Fails with NotFound if the tenant has removed it.
   virtual Result<std::unique_ptr<File>> open_release(const LedgerRecord& record) = 0;
   /// Removes a released file, as its tenant may. Succeeds if it is gone. Needs write access, but no writable store.
-  virtual Result<> remove_release(const LedgerRecord& record) {
-    return make_error(ErrorCode::InvalidArgument, "this store cannot remove {}", get_location(record));
-  }
+  virtual Result<> remove_release(const LedgerRecord& record) = 0;
   /// Returns the path or the s3:// URL of a released file.
   [[nodiscard]] virtual std::string get_location(const LedgerRecord& record) const = 0;
 };

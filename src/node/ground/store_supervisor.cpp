@@ -19,7 +19,7 @@ bool is_routine_progress(const KnownStores& previous, const KnownStores& current
 /// Runs `work` under the monitor's deadline, and passes its result or the timeout to `callback`.
 void submit_monitored_call(StoreMonitor& monitor, TimePoint now, auto work, auto callback) {
   monitor.submit_call(
-      0, now, std::move(work), [callback](auto result, TimePoint /*now*/) { callback(std::move(result)); },
+      now, std::move(work), [callback](auto result, TimePoint /*now*/) { callback(std::move(result)); },
       [callback](const Error& error, TimePoint /*now*/) { callback(tl::make_unexpected(error)); });
 }
 
@@ -79,8 +79,11 @@ void StoreSupervisor::poll(TimePoint now, WallTime wall_time) {
 void StoreSupervisor::poll_catalog() {
   const std::uint64_t version = guard_.get_version();
   if (std::exchange(catalog_version_, version) == version) return;
-  monitor_->set_closed(0, guard_.is_closed());
-  monitor_->set_partial_failure(guard_.has_store_fault(), poll_time_);
+  monitor_->set_closed(guard_.is_closed());
+  const CatalogReport report = guard_.get_report();
+  monitor_->set_failed_store_count(
+      std::ranges::count_if(report.stores, [](const StoreReport& store) { return store.fault.has_value(); }),
+      poll_time_);
   if (!may_announce_) return;
   const KnownStores announcement = guard_.get_announcement();
   if (merge_known_stores(passed_stores_, announcement)) checkpoints_.merge_stores(announcement);
@@ -93,10 +96,9 @@ void StoreSupervisor::start_check(PeriodicCheck& check, TimePoint now) {
       monitor_->record_error({result.error().code, fmt::format("{}: {}", check.name, result.error().message)});
     check.due_time = finish_time + (result ? kCheckInterval : kRetryInterval);
   };
-  monitor_->submit_call(0, now, check.run_check, finish_check,
-                        [finish_check](const Error& error, TimePoint timeout_time) {
-                          finish_check(tl::make_unexpected(error), timeout_time);
-                        });
+  monitor_->submit_call(now, check.run_check, finish_check, [finish_check](const Error& error, TimePoint timeout_time) {
+    finish_check(tl::make_unexpected(error), timeout_time);
+  });
 }
 
 OptionalTime StoreSupervisor::get_wake_time() const {
@@ -156,7 +158,7 @@ void StoreSupervisor::cancel_product(const FileKey& product, std::function<void(
 
 CatalogReport StoreSupervisor::get_catalog_report() const {
   CatalogReport report = guard_.get_report();
-  if (!report.fault) report.fault = monitor_->find_fault(0, poll_time_);
+  if (!report.fault) report.fault = monitor_->find_fault(poll_time_);
   return report;
 }
 

@@ -55,6 +55,9 @@ class DeliveryTrial {
       log_result("the reader", read_log());
       log_result("the delivery", deliver_files());
     }
+    if (is_catalog_restored_) repeat_missing_deliveries();
+    unacknowledged_files_ = files_;
+    release_files(/*node=*/0, files_.size());
     finish_checks();
   }
 
@@ -67,6 +70,7 @@ class DeliveryTrial {
                compute_sha256(as_byte_view(file_id))};
     if (!product_id.empty())
       release.metadata = {{kProductIdKey, product_id}, {kProductFileCountKey, std::to_string(kProductFileCount)}};
+    files_[file_id] = release;
     tenant_.expect_file(file_id, product_id);
     log_counts_[file_id] = 0;
   }
@@ -90,10 +94,29 @@ class DeliveryTrial {
       grounds_[node].reset();
       known_stores_[node] = {};
     }
+    if (may_restore_catalog_) back_up_or_restore_catalog();
     if (is_store_swapped_ && random_.draw_event(0.5)) swap_stores();
     if (!is_store_swapped_ && random_.draw_event(0.3)) release_files(node, random_.draw_integer(1, 3));
     if (random_.draw_event(0.3)) log_result("the reader", read_log());
     if (random_.draw_event(0.5)) log_result("the delivery", deliver_files());
+  }
+
+  /// The processes keep running. Without a backup, the catalog is lost.
+  void back_up_or_restore_catalog() {
+    if (random_.draw_event(0.1)) catalog_backup_ = catalog_.take_snapshot();
+    if (!draw_fault(catalog_backup_ ? "catalog_restored" : "catalog_lost", 0.05)) return;
+    catalog_.restore_snapshot(catalog_backup_ ? catalog_backup_->take_snapshot() : SimulatedDisk(0));
+    is_catalog_restored_ = true;
+    tenant_.expect_catalog_restore();
+    delivery_.reset();  // It must register its start again.
+  }
+
+  /// As the operator, for a delivery that cannot tell whether the tenant has had the file.
+  void repeat_missing_deliveries() {
+    for (const auto& [file_id, count] : log_counts_) {
+      if (!tenant_.has_event(file_id) && delivery_ && delivery_->scheduler)
+        log_result("--again", delivery_->scheduler->deliver_named_file(file_id, /*should_repeat=*/true));
+    }
   }
 
   /// Mounts another fleet's store at kStore, or the original again.
@@ -141,7 +164,10 @@ class DeliveryTrial {
     }
     CatalogGuard& guard = ground->store->get_guard();
     guard.set_known_stores(known_stores_[node], /*is_urgent=*/true, wall_time_);
-    log_result("a ground node", guard.check_catalog().and_then([&] { return guard.check_store(0); }));
+    const Result<> check = guard.check_catalog().and_then([&] { return guard.check_store(0); });
+    log_result("a ground node", check);
+    if (!check && check.error().code == ErrorCode::Conflict && is_catalog_restored_)
+      log_result("the adoption", guard.adopt_stores(std::nullopt, /*may_create=*/false));
     std::vector<std::string> file_ids;
     for (const auto& [file_id, release] : unacknowledged_files_)
       file_ids.insert(file_ids.begin() + static_cast<int>(random_.draw_below(file_ids.size() + 1)), file_id);
@@ -156,6 +182,8 @@ class DeliveryTrial {
     }
     for (const auto& record : ground->store->release_files(files)) {
       log_result("a ground node", record);
+      if (record && records_.try_emplace(record->key.file.file_id, *record).first->second != *record)
+        result_.violations.push_back({Promise::IntactSingleRelease, record->key.file.file_id + " has two releases"});
       if (record && !draw_fault("receipt_lost", fault_probability_ > 0 ? 0.3 : 0))
         unacknowledged_files_.erase(record->key.file.file_id);
     }
@@ -229,11 +257,14 @@ class DeliveryTrial {
 
   void finish_checks() {
     for (const auto& [file_id, count] : log_counts_) {
-      if (count != 1)
+      if (is_catalog_restored_ ? count == 0 : count != 1)
         result_.violations.push_back(
             {Promise::IntactSingleRelease, fmt::format("the release log lists {} {} times", file_id, count)});
     }
+    for (const auto& [file_id, release] : unacknowledged_files_)
+      result_.violations.push_back({Promise::Drain, file_id + " gets no receipt"});
     tenant_.finish_checks();
+    if (is_catalog_restored_) return;  // A file that awaits the operator's --abandon stays in the store.
     for (const auto& [path, content] : read_tree(*observer_, fmt::format("{}/{}", kStore, kTenant)))
       result_.violations.push_back({Promise::Drain, fmt::format("{}{} outlasts its retention", kTenant, path)});
   }
@@ -251,13 +282,18 @@ class DeliveryTrial {
   bool is_store_swapped_ = false;
   bool is_tenant_down_ = false;
   bool is_product_cancelled_ = false;
+  const bool may_restore_catalog_ = random_.draw_event(0.3);
+  bool is_catalog_restored_ = false;
+  std::optional<SimulatedDisk> catalog_backup_;
 
+  std::map<std::string, ReleaseInfo> files_;                 // By file ID.
+  std::map<std::string, LedgerRecord> records_;              // Of the first receipt, by file ID.
   std::map<std::string, ReleaseInfo> unacknowledged_files_;  // By file ID.
   std::optional<GroundProcess> grounds_[2];
   KnownStores known_stores_[2];
   std::string cursor_;
   std::map<std::string, int> log_counts_;  // By file ID.
-  SimulatedTenant tenant_{result_, [this] {
+  SimulatedTenant tenant_{result_, /*is_bucket=*/random_.draw_event(0.5), [this] {
                             return is_tenant_down_ ? make_error(ErrorCode::Io, "the tenant is down")
                                                    : inject_fault(*delivery_.value().file_system);
                           }};

@@ -1,4 +1,4 @@
-// A tenant's bucket and webhook, which check what they receive.
+// A tenant's destination and webhook, which check what they receive.
 #pragma once
 
 #include <set>
@@ -11,14 +11,17 @@ namespace crossflow {
 /// A file's content is its ID. The tenant takes a file once it has accepted its event.
 class SimulatedTenant final : public Destination {
  public:
-  /// `inject_fault` runs before and after the effect of each call. Its error is the call's result.
-  SimulatedTenant(TrialResult& result, std::function<Result<>()> inject_fault)
-      : result_(result), inject_fault_(std::move(inject_fault)) {}
+  /// `inject_fault` runs before and after the effect of each call. Its error is the call's result. As the real
+  /// ones, a bucket resumes a copy, and a directory lists its copies.
+  SimulatedTenant(TrialResult& result, bool is_bucket, std::function<Result<>()> inject_fault)
+      : result_(result), is_bucket_(is_bucket), inject_fault_(std::move(inject_fault)) {}
 
   [[nodiscard]] std::string get_location() const override { return "bucket"; }
   Result<bool> has_path(const std::string& path) override;
   Result<bool> has_content(const std::string& path, const ReleaseInfo& release) override;
   Result<std::string> start_copy(const std::string& path, const std::string& tag) override;
+  std::vector<std::string> list_copies(const std::string& tag) override;
+  [[nodiscard]] bool can_resume() const override { return is_bucket_; }
   Result<std::string> stage_copy(const std::string& path, const std::string& handle, File& content,
                                  const ReleaseInfo& release) override;
   Result<CopyOutcome> publish_copy(const std::string& path, const std::string& handle) override;
@@ -27,6 +30,11 @@ class SimulatedTenant final : public Destination {
 
   /// `product_id` may be empty.
   void expect_file(const std::string& file_id, const std::string& product_id) { products_[file_id] = product_id; }
+  /// From now on, copies and events may repeat, and a staged copy or a product may be forgotten (docs/catalog.md).
+  void expect_catalog_restore() { is_catalog_restored_ = true; }
+  [[nodiscard]] bool has_event(const std::string& file_id) const {
+    return events_.contains("file.delivered of " + file_id);
+  }
   /// Reports what is missing, and what is still staged.
   void finish_checks();
 
@@ -34,6 +42,8 @@ class SimulatedTenant final : public Destination {
   [[nodiscard]] bool is_occupied(const std::string& path) const;
 
   TrialResult& result_;
+  const bool is_bucket_;
+  bool is_catalog_restored_ = false;
   const std::function<Result<>()> inject_fault_;
   std::map<std::string, std::string> products_;  // By file ID.
   std::size_t handle_count_ = 0;

@@ -80,14 +80,6 @@ std::vector<std::uint64_t> AssemblyTable::list_file_streams(const Digest& file_d
   return stream_ids;
 }
 
-std::vector<std::shared_ptr<StreamAssembly>> AssemblyTable::list_decoded_streams() const {
-  std::vector<std::shared_ptr<StreamAssembly>> assemblies;
-  for (const auto& [stream_id, entry] : entries_) {
-    if (entry.is_counted_as_backlog) assemblies.push_back(entry.assembly);
-  }
-  return assemblies;
-}
-
 std::string AssemblyTable::get_scratch_path(const Entry& entry) const {
   return fmt::format("{}/{}", settings_.scratch_directory, entry.serial_number);
 }

@@ -43,7 +43,6 @@ class AssemblyTable {
   /// Ignores an unknown `stream_id`.
   void remove_entry(std::uint64_t stream_id);
   [[nodiscard]] std::vector<std::uint64_t> list_file_streams(const Digest& file_digest) const;
-  [[nodiscard]] std::vector<std::shared_ptr<StreamAssembly>> list_decoded_streams() const;
   [[nodiscard]] std::size_t get_stream_count() const { return entries_.size(); }
   [[nodiscard]] std::string get_scratch_path(const Entry& entry) const;
 

@@ -19,7 +19,6 @@ class FinishedStreams {
     std::optional<ReceiptEntry> receipt_entry;
     TimePoint expiry_time = TimePoint::max();
     Backoff deferral{2s, 15min, /*factor=*/4};
-    std::size_t store_index = 0;                       ///< Of a deferred stream.
     std::weak_ptr<const StreamAssembly> space_waiter;  ///< A deferral lasts at least as long as this segment.
     bool defers_file = false;
     bool has_outcome = false;
@@ -32,26 +31,22 @@ class FinishedStreams {
     return now >= record.expiry_time && record.space_waiter.expired() ? nullptr : &record;
   }
   /// Reports a dropped stream as decoded for an exponentially growing time, which delays its retransmission.
-  void defer_stream(std::uint64_t stream_id, std::size_t store_index, std::weak_ptr<const StreamAssembly> space_waiter,
-                    TimePoint now) {
+  void defer_stream(std::uint64_t stream_id, std::weak_ptr<const StreamAssembly> space_waiter, TimePoint now) {
     const auto position = records_.find(stream_id);
     Backoff deferral = position == records_.end() ? Record().deferral : position->second.deferral;
     const TimePoint expiry_time = now + deferral.take_delay();
     add_record(stream_id, {.state = status_format::DECODED,
                            .expiry_time = expiry_time,
                            .deferral = deferral,
-                           .store_index = store_index,
                            .space_waiter = std::move(space_waiter)});
   }
   /// Defers the file of a dropped stream until `expiry_time` or end_deferrals().
-  void defer_file(std::uint64_t stream_id, std::size_t store_index, TimePoint expiry_time) {
-    add_record(
-        stream_id,
-        {.state = status_format::DECODED, .expiry_time = expiry_time, .store_index = store_index, .defers_file = true});
+  void defer_file(std::uint64_t stream_id, TimePoint expiry_time) {
+    add_record(stream_id, {.state = status_format::DECODED, .expiry_time = expiry_time, .defers_file = true});
   }
-  void end_deferrals(std::size_t store_index, TimePoint now) {
+  void end_deferrals(TimePoint now) {
     for (auto& [stream_id, record] : records_) {
-      if (record.state == status_format::DECODED && record.store_index == store_index) record.expiry_time = now;
+      if (record.state == status_format::DECODED) record.expiry_time = now;
     }
   }
   void expire_stored_streams() {

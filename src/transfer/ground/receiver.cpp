@@ -71,8 +71,7 @@ class Receiver::Implementation final : public StoreListener {
     } else if (result.error().step == SegmentFailure::Step::Store) {
       // The source still has the file, so the segment need not occupy the backlog that all tenants share.
       ++counters_.deferred_segments;
-      finished_.defer_stream(assembly.get_stream_id(), store_.get_store_index(header.key.file),
-                             scheduler_.find_space_waiter(header.key.file), now);
+      finished_.defer_stream(assembly.get_stream_id(), scheduler_.find_space_waiter(header.key.file), now);
       assemblies_.remove_entry(assembly.get_stream_id());
     } else {
       ++counters_.scratch_errors;
@@ -81,17 +80,7 @@ class Receiver::Implementation final : public StoreListener {
     }
   }
 
-  void on_store_failed(std::size_t store_index) override {
-    for (const std::shared_ptr<StreamAssembly>& assembly : assemblies_.list_decoded_streams()) {
-      const StreamHeader& header = *assembly->get_header();
-      if (store_.get_store_index(header.key.file) == store_index && !may_wait_for_failed_store(header))
-        drop_segment(*assembly, TimePoint::max());
-    }
-  }
-
-  void on_store_recovered(std::size_t store_index, TimePoint now) override {
-    finished_.end_deferrals(store_index, now);
-  }
+  void on_store_recovered(TimePoint now) override { finished_.end_deferrals(now); }
 
   void on_query_finished(const StoreQuery& query, const Result<FileProgress>& result, TimePoint now) override {
     if (result && result->has_outcome) return finish_file(query.source, query.key, query.upload_id, *result, now);
@@ -119,8 +108,6 @@ class Receiver::Implementation final : public StoreListener {
     if (!entry->assembly->is_decoded()) return;
     const StreamHeader& header = *entry->assembly->get_header();
     if (aborted_uploads_.contains(header.key)) return finish_stream(stream_id, {});
-    if (scheduler_.is_store_failed(header.key.file) && !may_wait_for_failed_store(header))
-      return drop_segment(*entry->assembly, TimePoint::max());
     if (is_overflowing(header, now)) return drop_segment(*entry->assembly, now + kMaxSourceQueryInterval);
     scheduler_.add_segment(entry->assembly, assemblies_.get_scratch_path(*entry), entry->counted_bytes,
                            get_weight(header.key.file.tenant), is_large(header.segmentation.file_size), now);
@@ -133,12 +120,6 @@ class Receiver::Implementation final : public StoreListener {
     return position == policy_->end() ? TenantTerms().weight : position->second.fleet_terms.weight;
   }
 
-  /// A large file's segments outlast an outage, so that they are sent once. A small file is deferred, which closes it,
-  /// because its source could not keep every one open.
-  [[nodiscard]] bool may_wait_for_failed_store(const StreamHeader& header) const {
-    return settings_.max_store_queue_bytes > 0 && is_large(header.segmentation.file_size);
-  }
-
   /// Otherwise only withheld credit limits the backlog.
   [[nodiscard]] bool has_store_queues() const {
     return store_.get_content_store_count() > 1 || settings_.max_store_queue_bytes > 0;
@@ -148,8 +129,6 @@ class Receiver::Implementation final : public StoreListener {
   [[nodiscard]] bool is_queue_full(const FileKey& file, std::uint64_t file_size, TimePoint now) const {
     if (!has_store_queues()) return false;
     const std::uint64_t byte_count = scheduler_.get_delayed_bytes(file, is_large(file_size), now);
-    // An outage can last for hours, during which other files make better use of the downlinks.
-    if (scheduler_.is_store_failed(file) && byte_count > settings_.max_store_backlog_bytes) return true;
     // The rest of the space takes what the sources send until they have learned of this.
     const std::uint64_t capacity = assemblies_.get_queue_capacity() / 8 * 7 + settings_.max_store_backlog_bytes / 4;
     return byte_count > kQueueBytesPerFreeByte * subtract_saturating(capacity, counters_.store_backlog_bytes);
@@ -177,20 +156,16 @@ class Receiver::Implementation final : public StoreListener {
 
   /// A receipt from a store that has since been restored or replaced would make its source delete the only copy.
   void discard_outdated_receipts() {
-    for (std::size_t index = 0; index < closure_counts_.size(); ++index) {
-      const std::uint64_t closure_count = store_.get_closure_count(index);
-      if (closure_count == closure_counts_[index]) continue;
-      closure_counts_[index] = closure_count;
-      finished_.expire_stored_streams();
-      outbox_.discard_receipts();
-    }
+    const std::uint64_t closure_count = store_.get_closure_count();
+    if (std::exchange(closure_count_, closure_count) == closure_count) return;
+    finished_.expire_stored_streams();
+    outbox_.discard_receipts();
   }
 
   /// Frees a decoded segment that its store cannot take, and defers its file until `expiry_time` at the latest.
   void drop_segment(const StreamAssembly& assembly, TimePoint expiry_time) {
     ++counters_.deferred_segments;
-    finished_.defer_file(assembly.get_stream_id(), store_.get_store_index(assembly.get_header()->key.file),
-                         expiry_time);
+    finished_.defer_file(assembly.get_stream_id(), expiry_time);
     assemblies_.remove_entry(assembly.get_stream_id());
   }
 
@@ -202,9 +177,8 @@ class Receiver::Implementation final : public StoreListener {
       FileKey key{query.file().tenant(), query.file().file_id()};
       RETURN_IF_ERROR(validate_file_key(key));
       ASSIGN_OR_RETURN(const Digest manifest_hash, to_digest(as_byte_view(query.file().manifest_hash())));
-      if (scheduler_.is_store_failed(key) ||
-          (query.file().has_waiting_file_size() && is_queue_full(key, query.file().waiting_file_size(), now))) {
-        outbox_.add_deferral(source, query.query_id(), store_.get_store_index(key));
+      if (query.file().has_waiting_file_size() && is_queue_full(key, query.file().waiting_file_size(), now)) {
+        outbox_.add_deferral(source, query.query_id());
         // A cancellation or an abort can free a full store.
         if (!query.file().is_cancellation() && !query.file().is_aborted()) return {};
       }
@@ -234,7 +208,7 @@ class Receiver::Implementation final : public StoreListener {
     report.set_query_id(query_id);
     if (const FinishedStreams::Record* record = finished_.find_record(query.stream_id(), now)) {
       if (record->receipt_entry) return outbox_.add_receipt_entry(source, *record->receipt_entry);
-      if (record->defers_file) return outbox_.add_deferral(source, query_id, record->store_index);
+      if (record->defers_file) return outbox_.add_deferral(source, query_id);
       report.set_state(record->state);
       report.set_has_outcome(record->has_outcome);
     } else if (AssemblyTable::Entry* entry = assemblies_.find_entry(query.stream_id())) {
@@ -309,7 +283,7 @@ class Receiver::Implementation final : public StoreListener {
   std::set<DeliveryKey> aborted_uploads_;  ///< Their late segments are not stored.
   StoreScheduler scheduler_;
   ReplyOutbox outbox_;
-  std::vector<std::uint64_t> closure_counts_ = std::vector<std::uint64_t>(store_.get_store_count());
+  std::uint64_t closure_count_ = 0;
 };
 
 Receiver::Receiver(const ReceiverSettings& settings, DeliveryStore& store, FileSystem& scratch,

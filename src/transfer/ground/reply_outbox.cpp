@@ -67,10 +67,9 @@ void ReplyOutbox::remove_stream_report(NodeId source, std::uint64_t stream_id) {
   sources_[source].reports.erase(stream_id);
 }
 
-void ReplyOutbox::add_deferral(NodeId source, std::uint32_t query_id, std::size_t store_index) {
+void ReplyOutbox::add_deferral(NodeId source, std::uint32_t query_id) {
   status_format::Reply reply;
   reply.add_deferred_query_ids(query_id);
-  reply.add_deferred_store_indices(static_cast<std::uint32_t>(store_index));
   add_report(source, /*subject=*/query_id, std::move(reply));
 }
 

@@ -33,8 +33,8 @@ class ReplyOutbox {
   void discard_receipts();
   /// Withdraws an unsent report that a receipt has made obsolete.
   void remove_stream_report(NodeId source, std::uint64_t stream_id);
-  /// Answers a query about a file whose store has failed.
-  void add_deferral(NodeId source, std::uint32_t query_id, std::size_t store_index);
+  /// Answers a query about a file whose store has a full queue.
+  void add_deferral(NodeId source, std::uint32_t query_id);
   /// Sends a reply even if it has no report, so that `source` learns whether the store is down.
   void add_store_notice(NodeId source);
 

@@ -37,7 +37,7 @@ struct SegmentTask {
   OptionalTime first_failure_time;
   int file_error_count = 0;         ///< Consecutive failures after which the store passed its probe.
   OptionalTime retention_end_time;  ///< Set for a refused segment that is retried outside the backlog.
-  StoreProbe probe;                 ///< Follows the latest failure.
+  std::uint64_t probe_bytes = 1;    ///< Follows the latest failure.
 };
 
 /// Start-time fair queueing by bytes. A job mixes tenants, so its cost does not depend on their number.

@@ -65,10 +65,7 @@ void StoreScheduler::requeue_moved_files(const std::set<FileKey>& files, TimePoi
     tasks.push_back(running.job->tasks.front());
   }
   const auto is_moved = [&](const SegmentTask& task) { return find_file(task) && files.contains(*find_file(task)); };
-  for (StoreQueues& queues : queues_) {
-    for (auto& [index, queue] : queues.segments)
-      std::ranges::move(queue.extract_tasks(is_moved), std::back_inserter(tasks));
-  }
+  for (auto& [index, queue] : segments_) std::ranges::move(queue.extract_tasks(is_moved), std::back_inserter(tasks));
   for (SegmentTask& task : tasks) {
     if (const FileKey* file = find_file(task)) {
       find_or_add_queue(*file).add_task(std::move(task));

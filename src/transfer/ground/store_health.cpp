@@ -1,7 +1,5 @@
 #include "transfer/ground/store_health.hpp"
 
-#include <algorithm>
-
 namespace crossflow {
 namespace {
 
@@ -27,20 +25,8 @@ constexpr Transition kTransitions[] = {
     {WriteFailing, WritesEnded,         CallFailing},
     {WriteFailing, ProbeFailed,         Suspected},
     {Suspected,    ProbeSucceeded,      Working},
-    {Suspected,    OtherProbeSucceeded, Confirming},
-    {Confirming,   ProbeSucceeded,      Working},
-    {Confirming,   ProbeFailed,         Failed},
-    {Failed,       ProbeSucceeded,      Working},
 };
 // clang-format on
-
-/// Deferring files costs retransmissions, so it needs both probes. StoreMonitor probes a store until a probe succeeds.
-constexpr bool is_valid_transition(const Transition& transition) {
-  if (transition.target == Failed) return transition.source == Confirming;
-  if (transition.target == Confirming) return transition.source == Suspected;
-  return has_failed_probe(transition.source) == (transition.event == ProbeSucceeded);
-}
-static_assert(std::ranges::all_of(kTransitions, is_valid_transition));
 
 }  // namespace
 

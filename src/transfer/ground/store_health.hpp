@@ -1,18 +1,16 @@
-// The state machine of one delivery store's health. docs/durability.md has its diagram.
+// The state machine of the delivery store's health.
 #pragma once
 
 #include <cstdint>
 
 namespace crossflow {
 
-/// In the order of severity. Only one of several stores reaches the last two.
+/// In the order of severity.
 enum class StoreHealth : std::uint8_t {
   Working,
   CallFailing,   ///< Its last call has failed.
   WriteFailing,  ///< Its last write of a segment has failed. A successful read does not end this state.
-  Suspected,     ///< Its last probe has failed, or it has accepted no write for too long.
-  Confirming,    ///< Since then, a probe of another store has succeeded.
-  Failed         ///< Its probe has failed again, so the outage is not one of all stores. Its files are deferred.
+  Suspected      ///< Its last probe has failed, or it has accepted no write for too long. Only a probe ends this.
 };
 
 /// What the states of all stores mean for the stations. A ground node sends them this byte on the control channel at
@@ -30,14 +28,10 @@ enum class StoreEvent : std::uint8_t {
   WriteFailed,
   WritesEnded,  ///< No segment whose write has failed is retried any more.
   ProbeSucceeded,
-  ProbeFailed,
-  OtherProbeSucceeded
+  ProbeFailed
 };
 
 /// Returns the state after `event`. An event that has no transition from `health` changes nothing.
 [[nodiscard]] StoreHealth apply_store_event(StoreHealth health, StoreEvent event);
-
-/// Only a successful probe ends these states.
-[[nodiscard]] constexpr bool has_failed_probe(StoreHealth health) { return health >= StoreHealth::Suspected; }
 
 }  // namespace crossflow

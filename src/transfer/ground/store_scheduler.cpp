@@ -60,15 +60,9 @@ StoreScheduler::StoreScheduler(ReleaseProtocol protocol, DeliveryStore& store, E
       counters_(counters),
       random_(seed),
       window_seed_(derive_seed(seed, 1)),
-      monitor_(store, executor, counters, std::bind_front(&StoreScheduler::handle_store_change, this)),
-      slow_stores_(store.get_content_store_count()) {
-  queues_.reserve(store.get_store_count());
-  for (std::size_t index = 0; index < store.get_store_count(); ++index) {
-    const StoreJobLimits& limits = store.is_remote(index) ? kRemoteJobLimits : kDirectoryJobLimits;
-    queues_.emplace_back(limits).collection_time = now;
-    exempt_backlog_bytes_ = std::max(exempt_backlog_bytes_, limits.exempt_backlog_bytes);
-  }
-}
+      monitor_(store, executor, counters),
+      slow_stores_(store.get_content_store_count()),
+      collection_time_(now) {}
 
 void StoreScheduler::add_segment(const std::shared_ptr<const StreamAssembly>& assembly, std::string scratch_path,
                                  std::uint64_t backlog_bytes, double tenant_weight, bool is_large, TimePoint now) {
@@ -92,8 +86,7 @@ void StoreScheduler::add_segment(const std::shared_ptr<const StreamAssembly>& as
 
 void StoreScheduler::mark_urgent(const StreamAssembly& assembly) {
   const FileKey& file = assembly.get_header()->key.file;
-  for (auto& [content_store_index, queue] : queues_[store_.get_store_index(file)].segments)
-    queue.mark_urgent(assembly, file.tenant);
+  for (auto& [content_store_index, queue] : segments_) queue.mark_urgent(assembly, file.tenant);
 }
 
 std::optional<std::size_t> StoreScheduler::find_content_store_index(const FileKey& file) const {
@@ -108,26 +101,21 @@ StoreQueue& StoreScheduler::find_or_add_queue(const FileKey& file) {
     if (last_content_store_indices_.size() == kMaxRememberedFileCount) last_content_store_indices_.clear();
     last_content_store_indices_[file] = *index;
   }
-  StoreQueues& queues = queues_[store_.get_store_index(file)];
   // Segments without a known store may go to any, so their latencies must not limit each other.
   const std::optional<Duration> target =
       index ? std::optional(has_store_choice() ? kAvoidableStoreTarget : kSharedStoreTarget) : std::nullopt;
-  return queues.segments.try_emplace(index, queues.limits, target, window_seed_).first->second;
+  return segments_.try_emplace(index, limits_, target, window_seed_).first->second;
 }
 
 std::uint64_t StoreScheduler::get_delayed_bytes(const FileKey& file, bool is_large, TimePoint now) const {
-  const auto& segments = queues_[store_.get_store_index(file)].segments;
-  const auto position = segments.find(find_content_store_index(file));
-  if (position == segments.end() || position->second.get_delay(now) < kMinQueueDelay) return 0;
+  const auto position = segments_.find(find_content_store_index(file));
+  if (position == segments_.end() || position->second.get_delay(now) < kMinQueueDelay) return 0;
   return position->second.get_waiting_bytes(file.tenant, is_large);
 }
 
 bool StoreScheduler::may_overlap_jobs() const { return running_bytes_ < kMaxRunningBytes; }
 
-void StoreScheduler::add_query(StoreQuery query) {
-  QueryQueue& queue = queues_[store_.get_store_index(query.key.file)].queries;
-  queue.add_query(std::move(query));
-}
+void StoreScheduler::add_query(StoreQuery query) { queries_.add_query(std::move(query)); }
 
 void StoreScheduler::poll(TimePoint now, WallTime wall_time, bool has_large_backlog) {
   if (slow_store_check_time_.value_or(TimePoint::max()) <= now) {
@@ -137,27 +125,22 @@ void StoreScheduler::poll(TimePoint now, WallTime wall_time, bool has_large_back
       report_stalled_stores(now, wall_time);
     }
   }
-  for (std::size_t index = 0; index < queues_.size(); ++index) {
-    StoreQueues& queues = queues_[index];
-    monitor_.poll_store(index, has_large_backlog && queues.has_segments(), now);
-    while (queues.queries.can_start_job()) start_query_job(index, queues.queries, now, wall_time);
-    if (queues.collection_time.value_or(TimePoint::max()) <= now) start_collection_job(index, now, wall_time);
-    if (is_isolated_ || monitor_.is_failed(index)) continue;
-    for (auto& [content_store_index, queue] : queues.segments) {
-      while (queue.get_start_time(may_overlap_jobs()).value_or(TimePoint::max()) <= now)
-        start_segment_job(index, queue, now, wall_time);
-    }
-    while (queues.commits.can_start_job()) start_query_job(index, queues.commits, now, wall_time);
+  monitor_.poll_store(has_large_backlog && has_segments(), now);
+  while (queries_.can_start_job()) start_query_job(queries_, now, wall_time);
+  if (collection_time_.value_or(TimePoint::max()) <= now) start_collection_job(now, wall_time);
+  for (auto& [content_store_index, queue] : segments_) {
+    while (!is_isolated_ && queue.get_start_time(may_overlap_jobs()).value_or(TimePoint::max()) <= now)
+      start_segment_job(queue, now, wall_time);
   }
-  monitor_.start_probes(now);
+  while (!is_isolated_ && commits_.can_start_job()) start_query_job(commits_, now, wall_time);
+  monitor_.start_due_probe(now);
   check_conservation();
 }
 
 void StoreScheduler::update_slow_stores(TimePoint now) {
   std::map<std::size_t, SlowStoreDetector::StoreDelay> delays;
-  for (std::size_t index = 0; index < queues_.size(); ++index) {
-    if (is_isolated_ || monitor_.get_health(index) != StoreHealth::Working) continue;
-    for (const auto& [content_store_index, queue] : queues_[index].segments) {
+  if (!is_isolated_ && monitor_.get_health() == StoreHealth::Working) {
+    for (const auto& [content_store_index, queue] : segments_) {
       const std::optional<Duration> recent_delay = queue.find_recent_delay(now);
       if (recent_delay && (content_store_index || store_.get_content_store_count() == 1)) {
         SlowStoreDetector::StoreDelay& delay = delays[content_store_index.value_or(0)];
@@ -174,28 +157,19 @@ void StoreScheduler::check_conservation() const {
   // Backlog bytes without a task would never be freed, and would withhold credit from the stations for good.
   CROSSFLOW_CHECK(counters_.store_backlog_bytes <= task_backlog_bytes_);
   CROSSFLOW_CHECK(throttled_bytes_ <= task_backlog_bytes_);
-  CROSSFLOW_CHECK(task_backlog_bytes_ == 0 || std::ranges::any_of(queues_, &StoreQueues::has_segments));
+  CROSSFLOW_CHECK(task_backlog_bytes_ == 0 || has_segments());
 }
 
 OptionalTime StoreScheduler::get_wake_time() const {
-  OptionalTime wake_time = get_earliest(monitor_.get_wake_time(), slow_store_check_time_);
-  for (std::size_t index = 0; index < queues_.size(); ++index) {
-    wake_time = get_earliest(wake_time, queues_[index].collection_time);
-    if (is_isolated_ || monitor_.is_failed(index)) continue;
-    for (const auto& [content_store_index, queue] : queues_[index].segments)
-      wake_time = get_earliest(wake_time, queue.get_start_time(may_overlap_jobs()));
-  }
+  OptionalTime wake_time =
+      get_earliest(monitor_.get_wake_time(), get_earliest(slow_store_check_time_, collection_time_));
+  if (is_isolated_) return wake_time;
+  for (const auto& [content_store_index, queue] : segments_)
+    wake_time = get_earliest(wake_time, queue.get_start_time(may_overlap_jobs()));
   return wake_time;
 }
 
-void StoreScheduler::handle_store_change(std::size_t store_index, TimePoint now) {
-  if (!monitor_.is_failed(store_index)) return listener_.on_store_recovered(store_index, now);
-  std::erase_if(retained_segments_, [&](const auto& entry) { return entry.first.first == store_index; });
-  std::erase_if(space_waiters_, [&](const auto& entry) { return store_.get_store_index(entry.first) == store_index; });
-  listener_.on_store_failed(store_index);
-}
-
-void StoreScheduler::start_segment_job(std::size_t store_index, StoreQueue& queue, TimePoint now, WallTime wall_time) {
+void StoreScheduler::start_segment_job(StoreQueue& queue, TimePoint now, WallTime wall_time) {
   auto job = std::make_shared<SegmentJob>(SegmentJob{queue.start_job(may_overlap_jobs(), now)});
   for (SegmentTask& task : std::exchange(job->tasks, {})) {
     auto assembly = task.assembly.lock();
@@ -219,22 +193,21 @@ void StoreScheduler::start_segment_job(std::size_t store_index, StoreQueue& queu
   job->may_create_staging = !staged_files_.contains(job->get_first_file());
   write_timer_.start_write(job->write_class, now);
   monitor_.submit_call(
-      store_index, now,
+      now,
       [this, running_job = *job, wall_time]() mutable {
         run_segment_job(running_job, wall_time);
         return std::move(running_job);
       },
-      [this, store_index, &queue, closure_count = store_.get_closure_count(store_index)](SegmentJob finished_job,
-                                                                                         TimePoint finish_time) {
+      [this, &queue, closure_count = store_.get_closure_count()](SegmentJob finished_job, TimePoint finish_time) {
         for (SegmentResult& result : finished_job.results) {
-          if (result && result->has_outcome && closure_count != store_.get_closure_count(store_index))
+          if (result && result->has_outcome && closure_count != store_.get_closure_count())
             result = tl::make_unexpected(SegmentFailure{SegmentFailure::Step::Publish, make_closure_error()});
         }
         finish_segment_job(queue, std::move(finished_job), finish_time);
       },
-      [this, store_index, &queue, job](const Error& error, TimePoint timeout_time) {
+      [this, &queue, job](const Error& error, TimePoint timeout_time) {
         job->results.assign(job->tasks.size(), tl::make_unexpected(SegmentFailure{SegmentFailure::Step::Store, error}));
-        for (SegmentTask& task : job->tasks) task.probe = {store_index};
+        for (SegmentTask& task : job->tasks) task.probe_bytes = 1;
         finish_segment_job(queue, std::move(*job), timeout_time);
       });
 }
@@ -246,13 +219,13 @@ void StoreScheduler::run_segment_job(SegmentJob& job, WallTime wall_time) const 
     SegmentTask& task = job.tasks[index];
     if (task.retention_end_time) continue;
     const StreamAssembly& assembly = *job.streams[index].assembly;
-    task.probe = {get_store_index(assembly)};
+    task.probe_bytes = 1;
     // A nearly full store accepts a small record, so the probe that decides on a deferral is larger than the segment.
     // Powers of two let the files of a batch share probes.
     if (task.file_error_count + 1 == kMaxFileErrorCount && job.results[index].error().error.code == ErrorCode::NoSpace)
-      task.probe.byte_count = std::bit_ceil(std::max(kMinSpaceProbeBytes, assembly.get_layout().content.length + 1));
-    if (!job.probe_results.contains(task.probe))
-      job.probe_results[task.probe] = store_.probe_write_access(task.probe.store_index, task.probe.byte_count);
+      task.probe_bytes = std::bit_ceil(std::max(kMinSpaceProbeBytes, assembly.get_layout().content.length + 1));
+    if (!job.probe_results.contains(task.probe_bytes))
+      job.probe_results[task.probe_bytes] = store_.probe_write_access(task.probe_bytes);
   }
 }
 
@@ -306,33 +279,32 @@ void StoreScheduler::finish_segment_job(StoreQueue& queue, SegmentJob job, TimeP
     return;
   }
   stalls_.record_write(find_content_store_index(job.get_first_file()), now - job.start_time);
-  for (const auto& [probe, result] : job.probe_results) monitor_.record_probe(probe, result, job.start_time, now);
+  for (const auto& [byte_count, result] : job.probe_results)
+    monitor_.record_probe(byte_count, result, job.start_time, now);
   for (std::size_t index = 0; index < job.results.size(); ++index) {
     const SegmentResult& result = job.results[index];
     const StreamAssembly& assembly = *job.streams[index].assembly;
     SegmentTask& task = job.tasks[index];
-    const std::size_t store_index = get_store_index(assembly);
     if (result && result->has_outcome && !result->released_file) {
-      record_call_success(store_index, now);  // It may only have read another node's ledger record.
+      record_call_success(now);  // It may only have read another node's ledger record.
     } else if (result) {
-      monitor_.record_write_success(store_index, now);
-      first_failure_times_.erase({store_index, task.tenant});
+      monitor_.record_write_success(now);
+      first_failure_times_.erase(task.tenant);
       if (const StreamHeader& header = *assembly.get_header(); result->needs_commit)
-        queues_[store_index].commits.add_query(
+        commits_.add_query(
             {.source = header.source_id, .key = header.key, .needs_report = false, .upload_id = header.upload_id});
     } else if (is_store_failure(result)) {
-      if (is_health_evidence(result.error().error))
-        monitor_.record_write_failure(store_index, result.error().error, now);
-      record_error(store_index, result.error().error, now);
+      if (is_health_evidence(result.error().error)) monitor_.record_write_failure(result.error().error, now);
+      record_error(result.error().error, now);
     } else if (result.error().step == SegmentFailure::Step::Publish) {
-      record_call_failure(store_index, result.error().error, now);
+      record_call_failure(result.error().error, now);
     }
     if (task.retention_end_time) {
       finish_retained_segment(queue, std::move(task), assembly, result, now);
       continue;
     }
     if (is_store_failure(result) &&
-        !record_write_failure(task, result.error().error, job.probe_results[task.probe].has_value(), now)) {
+        !record_write_failure(task, result.error().error, job.probe_results[task.probe_bytes].has_value(), now)) {
       const TimePoint retry_time = now + task.retry_backoff.take_delay();
       queue.add_task(std::move(task), retry_time);
       continue;
@@ -344,17 +316,16 @@ void StoreScheduler::finish_segment_job(StoreQueue& queue, SegmentJob job, TimeP
 }
 
 bool StoreScheduler::record_write_failure(SegmentTask& task, const Error& error, bool has_passed_probe, TimePoint now) {
-  const RetentionKey key{task.probe.store_index, task.tenant};
   set_throttled(task, has_passed_probe && error.code == ErrorCode::Unavailable);
   if (!has_passed_probe) {
     task.file_error_count = 0;
     task.first_failure_time.reset();
-    first_failure_times_.erase(key);
+    first_failure_times_.erase(task.tenant);
     return false;
   }
   task.file_error_count = std::min(task.file_error_count + 1, kMaxFileErrorCount);
   task.first_failure_time =
-      get_earliest(task.first_failure_time, first_failure_times_.try_emplace(key, now).first->second);
+      get_earliest(task.first_failure_time, first_failure_times_.try_emplace(task.tenant, now).first->second);
   if (task.is_throttled && now < *task.first_failure_time + kMaxThrottlingDuration) return false;
   return task.file_error_count == kMaxFileErrorCount;
 }
@@ -370,7 +341,7 @@ void StoreScheduler::release_backlog_bytes(SegmentTask& task) {
 }
 
 std::uint64_t StoreScheduler::get_exempt_backlog_bytes() const {
-  return exempt_backlog_bytes_ + std::min(throttled_bytes_, kMaxThrottledBytes);
+  return limits_.exempt_backlog_bytes + std::min(throttled_bytes_, kMaxThrottledBytes);
 }
 
 void StoreScheduler::retain_segment(StoreQueue& queue, SegmentTask task, const DecodedStream& stream,
@@ -384,7 +355,7 @@ void StoreScheduler::retain_segment(StoreQueue& queue, SegmentTask task, const D
     task.retention_end_time = now + kSpaceWaitDuration;
     return queue.add_task(std::move(task), now + kRetainedRetryDelay);
   }
-  const RetentionKey key = get_retention_key(*stream.assembly);
+  const std::string& key = header.key.file.tenant;
   if (retained_segments_.size() == kMaxRetainedSegments && !retained_segments_.contains(key)) return;
   retained_segments_[key] = stream.assembly;
   task.retention_end_time = now + kRetentionDuration;
@@ -400,7 +371,7 @@ void StoreScheduler::finish_retained_segment(StoreQueue& queue, SegmentTask task
   const auto holds_assembly = [&](const auto& entry) { return entry.second.get() == &assembly; };
   std::erase_if(retained_segments_, holds_assembly);
   std::erase_if(space_waiters_, holds_assembly);
-  if (!is_store_failure(result)) listener_.on_store_recovered(get_store_index(assembly), now);
+  if (!is_store_failure(result)) listener_.on_store_recovered(now);
   if (result) listener_.on_segment_finished(assembly, result, now);
 }
 
@@ -409,28 +380,19 @@ std::weak_ptr<const StreamAssembly> StoreScheduler::find_space_waiter(const File
   return position == space_waiters_.end() ? nullptr : position->second;
 }
 
-auto StoreScheduler::get_retention_key(const StreamAssembly& assembly) const -> RetentionKey {
-  return {get_store_index(assembly), assembly.get_header()->key.file.tenant};
-}
-
-std::size_t StoreScheduler::get_store_index(const StreamAssembly& assembly) const {
-  return store_.get_store_index(assembly.get_header()->key.file);
-}
-
-void StoreScheduler::start_query_job(std::size_t store_index, QueryQueue& queue, TimePoint now, WallTime wall_time) {
+void StoreScheduler::start_query_job(QueryQueue& queue, TimePoint now, WallTime wall_time) {
   const auto batch = std::make_shared<std::vector<StoreQuery>>(queue.start_job());
-  const bool may_commit = &queue == &queues_[store_index].commits;
-  const auto finish_job = [this, batch, store_index, may_commit, &queue,
-                           closure_count = store_.get_closure_count(store_index)](
+  const bool may_commit = &queue == &commits_;
+  const auto finish_job = [this, batch, may_commit, &queue, closure_count = store_.get_closure_count()](
                               std::vector<Result<FileProgress>> results, TimePoint finish_time) {
-    if (closure_count != store_.get_closure_count(store_index))
+    if (closure_count != store_.get_closure_count())
       results.assign(results.size(), tl::make_unexpected(make_closure_error()));
     queue.finish_job();
     for (std::size_t index = 0; index < batch->size(); ++index)
       finish_query((*batch)[index], results[index], may_commit, finish_time);
   };
   monitor_.submit_call(
-      store_index, now,
+      now,
       [this, batch, may_commit, wall_time] {
         std::vector<Result<FileProgress>> results;
         // After Unavailable the store is not called, because every call would wait for the same timeout.
@@ -454,65 +416,60 @@ void StoreScheduler::start_query_job(std::size_t store_index, QueryQueue& queue,
 
 void StoreScheduler::finish_query(const StoreQuery& query, const Result<FileProgress>& result, bool may_commit,
                                   TimePoint now) {
-  const std::size_t store_index = store_.get_store_index(query.key.file);
   if (result && result->needs_commit) {
-    queues_[store_index].commits.add_query(query);
+    commits_.add_query(query);
     // Each query gets one report, however many steps follow. Only those steps show that the store is writable.
-    return may_commit ? record_call_success(store_index, now) : listener_.on_query_finished(query, result, now);
+    return may_commit ? record_call_success(now) : listener_.on_query_finished(query, result, now);
   }
   if (result) {
-    record_call_success(store_index, now);
+    record_call_success(now);
   } else {
-    if (is_health_evidence(result.error())) monitor_.request_probe({store_index}, now);
-    record_call_failure(store_index, result.error(), now);
+    if (is_health_evidence(result.error())) monitor_.request_probe(now);
+    record_call_failure(result.error(), now);
   }
   listener_.on_query_finished(query, result, now);
 }
 
-void StoreScheduler::start_collection_job(std::size_t store_index, TimePoint now, WallTime wall_time) {
-  queues_[store_index].collection_time.reset();
+void StoreScheduler::start_collection_job(TimePoint now, WallTime wall_time) {
+  collection_time_.reset();
   monitor_.submit_call(
-      store_index, now,
-      [this, store_index, wall_time] { return store_.get_store(store_index).collect_staging(wall_time); },
-      std::bind_front(&StoreScheduler::finish_collection_job, this, store_index),
-      [this, store_index](const Error& error, TimePoint timeout_time) {
-        finish_collection_job(store_index, tl::make_unexpected(error), timeout_time);
+      now, [this, wall_time] { return store_.collect_staging(wall_time); },
+      std::bind_front(&StoreScheduler::finish_collection_job, this),
+      [this](const Error& error, TimePoint timeout_time) {
+        finish_collection_job(tl::make_unexpected(error), timeout_time);
       });
 }
 
-void StoreScheduler::finish_collection_job(std::size_t store_index, const Result<std::size_t>& collected_count,
-                                           TimePoint now) {
+void StoreScheduler::finish_collection_job(const Result<std::size_t>& collected_count, TimePoint now) {
   counters_.collected_attempts += collected_count.value_or(0);
   if (collected_count) {
-    record_call_success(store_index, now);
+    record_call_success(now);
   } else {
     // The cause may be one entry, so only a probe tells whether the store has failed.
-    monitor_.request_probe({store_index}, now);
-    record_error(store_index, collected_count.error(), now);
+    monitor_.request_probe(now);
+    record_error(collected_count.error(), now);
   }
   const Duration interval = from_seconds(kMeanCollectionIntervalSeconds * (0.5 + random_.draw_fraction()));
-  queues_[store_index].collection_time =
-      now +
-      (collected_count && monitor_.get_health(store_index) == StoreHealth::Working ? interval : kRecoveryCheckDelay);
+  collection_time_ =
+      now + (collected_count && monitor_.get_health() == StoreHealth::Working ? interval : kRecoveryCheckDelay);
 }
 
-void StoreScheduler::record_call_success(std::size_t store_index, TimePoint now) {
-  if (!queues_[store_index].has_segments()) {
-    monitor_.apply_event(store_index, StoreEvent::WritesEnded, now);
-    std::erase_if(first_failure_times_, [&](const auto& entry) { return entry.first.first == store_index; });
+void StoreScheduler::record_call_success(TimePoint now) {
+  if (!has_segments()) {
+    monitor_.apply_event(StoreEvent::WritesEnded, now);
+    first_failure_times_.clear();
   }
-  monitor_.apply_event(store_index, StoreEvent::CallSucceeded, now);
+  monitor_.apply_event(StoreEvent::CallSucceeded, now);
 }
 
-void StoreScheduler::record_call_failure(std::size_t store_index, const Error& error, TimePoint now) {
-  if (is_health_evidence(error)) monitor_.apply_event(store_index, StoreEvent::CallFailed, now);
-  record_error(store_index, error, now);
+void StoreScheduler::record_call_failure(const Error& error, TimePoint now) {
+  if (is_health_evidence(error)) monitor_.apply_event(StoreEvent::CallFailed, now);
+  record_error(error, now);
 }
 
-void StoreScheduler::record_error(std::size_t store_index, const Error& error, TimePoint now) {
+void StoreScheduler::record_error(const Error& error, TimePoint now) {
   monitor_.record_error(error);
-  OptionalTime& collection_time = queues_[store_index].collection_time;
-  if (collection_time) collection_time = std::min(*collection_time, now + kRecoveryCheckDelay);
+  if (collection_time_) collection_time_ = std::min(*collection_time_, now + kRecoveryCheckDelay);
 }
 
 }  // namespace crossflow

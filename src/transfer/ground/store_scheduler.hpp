@@ -20,10 +20,8 @@ class StoreListener {
   /// The listener may free the segment after this call. A failure at Step::Store is specific to the file: it
   /// has recurred while the store accepted other writes.
   virtual void on_segment_finished(const StreamAssembly& assembly, const SegmentResult& result, TimePoint now) = 0;
-  /// The store fails or hangs while another one works. The listener must free or spill its segments.
-  virtual void on_store_failed(std::size_t store_index) = 0;
   /// The store accepts what it had refused, so the sources should send the segments of its files again.
-  virtual void on_store_recovered(std::size_t store_index, TimePoint now) = 0;
+  virtual void on_store_recovered(TimePoint now) = 0;
   /// A query is not retried, because its source repeats it.
   virtual void on_query_finished(const StoreQuery& query, const Result<FileProgress>& result, TimePoint now) = 0;
 };
@@ -39,10 +37,6 @@ class StoreScheduler {
   /// Lets a queued segment overtake the other large ones of its tenant.
   void mark_urgent(const StreamAssembly& assembly);
   void add_query(StoreQuery query);
-  /// True from on_store_failed() until a probe succeeds. Only queries start for the store of `key` then.
-  [[nodiscard]] bool is_store_failed(const FileKey& key) const {
-    return monitor_.is_failed(store_.get_store_index(key));
-  }
   /// Returns the part of the backlog that should not delay other files, because it waits for the end of throttling or
   /// for the latency of a remote store.
   [[nodiscard]] std::uint64_t get_exempt_backlog_bytes() const;
@@ -65,11 +59,10 @@ class StoreScheduler {
   [[nodiscard]] OptionalTime get_wake_time() const;
 
  private:
-  using RetentionKey = std::pair<std::size_t, std::string>;  ///< A store index and a tenant.
   struct SegmentJob : StoreQueue::Job {
-    std::vector<DecodedStream> streams;  ///< One for each task.
-    std::vector<SegmentResult> results;  ///< One for each task.
-    std::map<StoreProbe, Result<>> probe_results;
+    std::vector<DecodedStream> streams;               ///< One for each task.
+    std::vector<SegmentResult> results;               ///< One for each task.
+    std::map<std::uint64_t, Result<>> probe_results;  ///< By size.
     WriteClass write_class = 0;
     std::uint64_t id = 0;
     bool may_create_staging = false;
@@ -84,28 +77,9 @@ class StoreScheduler {
     StoreQueue* queue = nullptr;
   };
 
-  /// Each store has its own job limits, so one that hangs delays no job of another.
-  struct StoreQueues {
-    explicit StoreQueues(const StoreJobLimits& job_limits)
-        : limits(job_limits),
-          queries(limits.query_job_count, limits.query_batch_size),
-          commits(limits.commit_job_count, /*max_batch_size=*/1) {}
-
-    [[nodiscard]] bool has_segments() const {
-      return !std::ranges::all_of(segments, [](const auto& entry) { return entry.second.is_idle(); });
-    }
-
-    const StoreJobLimits& limits;
-    /// By DeliveryStore::find_content_store_index().
-    std::map<std::optional<std::size_t>, StoreQueue> segments;
-    QueryQueue queries;
-    /// Queries that have found a complete file. Its commit can read it back, which must not delay the other
-    /// queries. After each step of a read-back, its query returns to the end of this queue.
-    QueryQueue commits;
-    OptionalTime collection_time;  ///< nullopt while a collection runs.
-  };
-
-  void handle_store_change(std::size_t store_index, TimePoint now);
+  [[nodiscard]] bool has_segments() const {
+    return !std::ranges::all_of(segments_, [](const auto& entry) { return entry.second.is_idle(); });
+  }
   void check_conservation() const;
   void update_slow_stores(TimePoint now);
   // These three are in stalled_stores.cpp.
@@ -117,12 +91,12 @@ class StoreScheduler {
   /// Returns false if the job has been replaced, so that its result must be ignored.
   bool end_segment_job(StoreQueue& queue, const SegmentJob& job, StoreQueue::JobOutcome outcome, TimePoint now);
   /// True if the calls choose among several content stores, which the monitor sees as one.
-  [[nodiscard]] bool has_store_choice() const { return store_.get_content_store_count() > store_.get_store_count(); }
+  [[nodiscard]] bool has_store_choice() const { return store_.get_content_store_count() > 1; }
   [[nodiscard]] std::optional<std::size_t> find_content_store_index(const FileKey& file) const;
   /// Returns the queue for the segments of `file`, which can change once its content store is known.
   StoreQueue& find_or_add_queue(const FileKey& file);
   [[nodiscard]] bool may_overlap_jobs() const;
-  void start_segment_job(std::size_t store_index, StoreQueue& queue, TimePoint now, WallTime wall_time);
+  void start_segment_job(StoreQueue& queue, TimePoint now, WallTime wall_time);
   /// Runs on a worker thread.
   void run_segment_job(SegmentJob& job, WallTime wall_time) const;
   [[nodiscard]] StoreQueue::JobOutcome get_outcome(const SegmentJob& job, TimePoint now) const;
@@ -135,15 +109,13 @@ class StoreScheduler {
                       TimePoint now);
   void finish_retained_segment(StoreQueue& queue, SegmentTask task, const StreamAssembly& assembly,
                                const SegmentResult& result, TimePoint now);
-  [[nodiscard]] RetentionKey get_retention_key(const StreamAssembly& assembly) const;
-  [[nodiscard]] std::size_t get_store_index(const StreamAssembly& assembly) const;
-  void start_query_job(std::size_t store_index, QueryQueue& queue, TimePoint now, WallTime wall_time);
+  void start_query_job(QueryQueue& queue, TimePoint now, WallTime wall_time);
   void finish_query(const StoreQuery& query, const Result<FileProgress>& result, bool may_commit, TimePoint now);
-  void start_collection_job(std::size_t store_index, TimePoint now, WallTime wall_time);
-  void finish_collection_job(std::size_t store_index, const Result<std::size_t>& collected_count, TimePoint now);
-  void record_call_success(std::size_t store_index, TimePoint now);
-  void record_call_failure(std::size_t store_index, const Error& error, TimePoint now);
-  void record_error(std::size_t store_index, const Error& error, TimePoint now);
+  void start_collection_job(TimePoint now, WallTime wall_time);
+  void finish_collection_job(const Result<std::size_t>& collected_count, TimePoint now);
+  void record_call_success(TimePoint now);
+  void record_call_failure(const Error& error, TimePoint now);
+  void record_error(const Error& error, TimePoint now);
 
   const ReleaseProtocol protocol_;
   DeliveryStore& store_;
@@ -160,22 +132,28 @@ class StoreScheduler {
   std::map<std::uint64_t, RunningJob> running_jobs_;  ///< By ID.
   std::uint64_t next_job_id_ = 0;
   OptionalTime slow_store_check_time_;  ///< nullopt while no segment waits.
-  std::vector<StoreQueues> queues_;     ///< By store index.
+  const StoreJobLimits& limits_ = store_.is_remote() ? kRemoteJobLimits : kDirectoryJobLimits;
+  /// By DeliveryStore::find_content_store_index(), so that a content store that hangs delays no segment of another.
+  std::map<std::optional<std::size_t>, StoreQueue> segments_;
+  QueryQueue queries_{limits_.query_job_count, limits_.query_batch_size};
+  /// Queries that have found a complete file. Its commit can read it back, which must not delay the other queries.
+  /// After each step of a read-back, its query returns to the end of this queue.
+  QueryQueue commits_{limits_.commit_job_count, /*max_batch_size=*/1};
+  OptionalTime collection_time_;  ///< nullopt while a collection runs.
   /// The store forgets a file's content store at an error, when its segments must least of all join other files.
   std::map<FileKey, std::size_t> last_content_store_indices_;
   /// The unfinished files of which this node has stored a segment, so that their staging exists.
   std::set<FileKey> staged_files_;
-  /// The latest segments that a working store has refused. They are retried outside the backlog, so the end of the
-  /// refusal is detected without a retransmission.
-  std::map<RetentionKey, std::shared_ptr<const StreamAssembly>> retained_segments_;
+  /// Each tenant's latest segment that a working store has refused. They are retried outside the backlog, so the end of
+  /// the refusal is detected without a retransmission.
+  std::map<std::string, std::shared_ptr<const StreamAssembly>> retained_segments_;
   /// As above, but one for each large file that does not fit its store, since another file tells nothing about it.
   std::map<FileKey, std::shared_ptr<const StreamAssembly>> space_waiters_;
   /// The start of the write failures of each tenant, until one of its segments is stored.
-  std::map<RetentionKey, TimePoint> first_failure_times_;
+  std::map<std::string, TimePoint> first_failure_times_;
   std::uint64_t task_backlog_bytes_ = 0;  ///< Of the tasks that wait or run.
   std::uint64_t throttled_bytes_ = 0;     ///< Of those that are throttled.
   std::uint64_t running_bytes_ = 0;       ///< Of those that run.
-  std::uint64_t exempt_backlog_bytes_ = 0;
   bool is_isolated_ = false;
 };
 

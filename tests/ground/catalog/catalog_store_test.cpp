@@ -211,7 +211,7 @@ class RestoredStoreTest : public testing::Test {
 TEST_F(RestoredStoreTest, GivesNoReceiptForALostFileAndTakesNoNewOne) {
   EXPECT_THAT(describe_result(store->get_status(lost_file.key, kStartTime)),
               HasSubstr("older than the fleet's receipts"));
-  EXPECT_EQ(store->get_closure_count(0), 1U);
+  EXPECT_EQ(store->get_closure_count(), 1U);
   EXPECT_FALSE(make_small_file(3).deliver_file(*store));
   EXPECT_THAT(describe_result(make_small_file(3).deliver_file(*site.start_process())),
               HasSubstr("older than the fleet's receipts"));

@@ -238,7 +238,7 @@ TEST_F(S3StoreTest, RecognizesItsOwnWritesAfterLostReplies) {
     const bool is_write = request.is_conditional || request.operation.ends_with("MultipartUpload");
     return is_write && request_count++ % 2 == 0 ? Response{.status = 0} : response;
   });
-  EXPECT_EQ(describe_result(store->probe_write_access(/*store_index=*/0, /*byte_count=*/1)), "ok");
+  EXPECT_EQ(describe_result(store->probe_write_access(/*byte_count=*/1)), "ok");
   expect_delivery();
 }
 

@@ -20,8 +20,8 @@ struct StoreSupervisorTest : testing::Test {
   StoreSupervisorTest() { supervisor.set_monitor(monitor); }
 
   void run_jobs() {
-    monitor.poll_store(0, /*is_blocking=*/false, now);
-    monitor.start_probes(now);
+    monitor.poll_store(/*is_blocking=*/false, now);
+    monitor.start_due_probe(now);
     for (const auto& job : std::exchange(executor.jobs, {})) {
       job->run();
       job->complete(now);
@@ -42,7 +42,7 @@ struct StoreSupervisorTest : testing::Test {
       checkpoints,
       now,
       WallTime(5s)};
-  StoreMonitor monitor{supervisor.get_store(), executor, counters, [](std::size_t, TimePoint) {}};
+  StoreMonitor monitor{supervisor.get_store(), executor, counters};
 };
 
 TEST_F(StoreSupervisorTest, StoreThatOpensBeforeTheFirstPollHasItsCreationTime) {

@@ -53,9 +53,9 @@ TEST(StoreHealthTest, HangOfTheOnlyStoreStallsTheNodeAndIsReported) {
   EXPECT_EQ(monitor.get_node_state(network.now), StoreState::Working);
   network.run_for(2s);
   EXPECT_EQ(monitor.get_node_state(network.now), StoreState::Stalled);
-  EXPECT_FALSE(monitor.find_hang(0, network.now));
+  EXPECT_FALSE(monitor.find_hang(network.now));
   network.run_for(16s);
-  EXPECT_TRUE(monitor.find_hang(0, network.now));
+  EXPECT_TRUE(monitor.find_hang(network.now));
   EXPECT_TRUE(ground.receiver->get_counters().is_store_down);
   ground.store_file_system->set_operation_hook(nullptr);
   ground.blocking_executor->complete_jobs(TimePoint::max(), network.now);
@@ -88,17 +88,17 @@ TEST(StoreHealthTest, StallExpiresOrEndsWithProgressUnlessAProbeConfirmsIt) {
   const auto is_stalled_after = [&](Duration duration) {
     return monitor.get_node_state(now += duration) == StoreState::Stalled;
   };
-  monitor.apply_event(0, StoreEvent::CallFailed, now);
+  monitor.apply_event(StoreEvent::CallFailed, now);
   EXPECT_FALSE(is_stalled_after(14s));
   EXPECT_TRUE(is_stalled_after(1s));
   EXPECT_FALSE(is_stalled_after(5min));
   EXPECT_TRUE(is_stalled_after(15s));
-  monitor.record_write_success(0, now);
+  monitor.record_write_success(now);
   EXPECT_FALSE(is_stalled_after(0s));
-  monitor.apply_event(0, StoreEvent::ProbeFailed, now);
+  monitor.apply_event(StoreEvent::ProbeFailed, now);
   EXPECT_TRUE(is_stalled_after(15s));
   EXPECT_TRUE(is_stalled_after(5min));
-  monitor.apply_event(0, StoreEvent::ProbeSucceeded, now);
+  monitor.apply_event(StoreEvent::ProbeSucceeded, now);
   EXPECT_FALSE(is_stalled_after(0s));
 }
 
@@ -198,7 +198,7 @@ TEST(StoreHealthTest, FileThatCannotBeAllocatedIsSentOnce) {
   // A stall would make the stations send the files to the next ground node.
   const StoreMonitor& monitor = network.grounds[0].receiver->get_store_monitor();
   EXPECT_FALSE(network.run_until([&] { return monitor.get_node_state(network.now) != StoreState::Working; }, 1h));
-  EXPECT_TRUE(monitor.find_fault(0, network.now));
+  EXPECT_TRUE(monitor.find_fault(network.now));
   EXPECT_EQ(network.sent_symbols, sent_symbols);
   EXPECT_TRUE(network.deliver_file(network.submit_file({"small", 1000}), 10s));
   network.grounds[0].store_file_system->set_operation_hook(nullptr);

@@ -48,6 +48,7 @@ TEST_P(FailedStoreTest, OneOfTwoCausesNoBackpressureOrRetransmission) {
   EXPECT_FALSE(network_.run_until([&] { return receiver_.is_backlogged(); }, 5min));
   EXPECT_EQ(network_.finished_file_ids.size(), files_.size());
   EXPECT_EQ(network_.get_sender().get_counters().repair_symbols, 0);
+  EXPECT_EQ(receiver_.get_counters().failed_stores, 1);
   expect_delivery_after_recovery(network_, files_);
   EXPECT_FALSE(receiver_.get_counters().is_store_down);
 }
