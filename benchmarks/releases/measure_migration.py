@@ -24,8 +24,9 @@ def hash_manifests(site: LegacySite) -> set[int]:
 
 def time_migration(site: LegacySite, *arguments: str) -> str:
     """GNU time starts the command, because a child of this process would inherit its peak memory."""
-    command = ["time", "-f", "%e s, %U+%S s of CPU, %M kB", BINARY, *site.get_migration_arguments(), *arguments]
-    result = subprocess.run(command, env=os.environ | site.ground.environment, capture_output=True, text=True, check=True)
+    command: list[str | Path] = ["time", "-f", "%e s, %U+%S s of CPU, %M kB", BINARY, *site.get_migration_arguments()]
+    environment = os.environ | site.ground.environment
+    result = subprocess.run([*command, *arguments], env=environment, capture_output=True, text=True, check=True)
     return result.stderr.splitlines()[-1]
 
 

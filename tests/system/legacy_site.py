@@ -113,7 +113,7 @@ class LegacySite:
 
     def adopt_stores(self, *arguments: str) -> None:
         """It fails until the node has had a link."""
-        command = "store", "adopt", "--socket", self.ground.socket_path, *arguments
+        command = "store", "adopt", "--socket", str(self.ground.socket_path), *arguments
         wait_until(lambda: self.run_command(*command, exit_code=None).returncode == 0, interval_s=0.2)
 
     def wait_for_fault(self, pattern: str, component: str = "store") -> None:

@@ -173,6 +173,18 @@ def test_checker_notices_what_a_kill_loses(pattern):
             kill_at_each_call(site, "link", remove_paths)
 
 
+@pytest.mark.skipif(not shutil.which("strace"), reason="install strace")
+def test_another_catalog_continues_an_interrupted_migration_only_after_an_adoption():
+    with create_site("a541ae8", store_count=2) as site:
+        write_work_in_progress(site)
+        assert run_killed_migration(site, "link", 6)
+        assert list(site.directory.glob("store*/.crossflow/journal/*/1"))
+        site.ground.settings["store"]["catalog"] = "other.sqlite"
+        assert "has begun with another catalog" in site.migrate_stores(exit_code=6).stderr
+        site.migrate_stores("--adopt")
+        check_fleet_after_migration(site)
+
+
 class KillingProxy(BaseHTTPRequestHandler):
     """Forwards to MinIO, and kills server.process once the write number server.kill_number has taken effect."""
 

@@ -80,7 +80,8 @@ def test_ground_node_without_its_state_gets_policy_commands_and_telemetry_from_t
         site.source.stop()
         waiting_id, withdrawn_id = (operator.queue_command("logs", "source") for _ in range(2))
         operator.run_command("withdraw", withdrawn_id)
-        wait_until(lambda: any(b"source" in path.read_bytes() for path in site.state_directory.glob("commands/telem*/*")))
+        telemetry_path = site.state_directory / "commands/telemetry.1/ground"
+        wait_until(lambda: telemetry_path.exists() and b"source" in telemetry_path.read_bytes())
 
         def read_policy() -> list[object]:
             state = json.loads(site.run_command("policy", "show", "--json", *options[2:]).stdout)
