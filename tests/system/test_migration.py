@@ -15,7 +15,7 @@ from legacy_site import COMMITS, create_site, read_tree
 from local_fleet import BINARY, TENANT, link_nodes, wait_until
 from minio_server import BUCKET
 from test_store_access import USER_ID
-from unix_users import needs_other_users
+from unix_users import needs_mounts, needs_other_users
 
 BACKENDS = ["directory", "s3"]
 CONFLICT_EXIT_CODE = 6
@@ -343,6 +343,19 @@ def test_migration_waits_for_an_unmounted_store(is_lost):
         site.adopt_stores("--create") if is_lost else hidden_path.rename(second_store)
         site.wait_for_catalog()
         assert site.list_ids() == (sorted(os.listdir(site.fleet.store_directory / TENANT)) if is_lost else file_ids)
+
+
+@needs_mounts
+def test_full_store_is_left_to_the_earlier_version():
+    with create_site("a541ae8") as site:
+        site.release_files("scene")
+        site.stop_nodes()
+        site.fleet.store_directory.rename(site.directory / "original")
+        site.fleet.store_directory.mkdir()
+        script = 'mount -t tmpfs -o size=1m tmpfs store && cp -a original/. store && "$@"; cat store/.crossflow/format'
+        arguments = "--mount", "sh", "-c", script, "sh", BINARY, *site.get_migration_arguments()
+        result = site.run_command(*arguments, binary="unshare")
+        assert "free bytes" in result.stderr and "format 2" in result.stdout
 
 
 def test_node_without_memory_refuses_the_store_of_another_fleet():

@@ -122,9 +122,11 @@ class Migration {
     RETURN_IF_ERROR(convert_fleet_records(stores_[0], discard_statement));
     // By store: whether a tenant's latest release has a signature of this fleet. Unset if the store has no release.
     std::vector<std::optional<bool>> signatures(stores_.size());
+    std::vector<std::uint64_t> file_counts(stores_.size());
     RETURN_IF_ERROR(visit_tenants("checking", [&](const std::string& tenant, std::vector<LegacyFile>& files) {
       std::map<std::size_t, const LedgerRecord*> latest_records;
       for (const LegacyFile& file : files) {
+        ++file_counts[file.record.store_index];
         if (file.record.release) latest_records[file.record.store_index] = &file.record;
       }
       for (const auto& [index, record] : latest_records) {
@@ -136,7 +138,9 @@ class Migration {
         return convert_deliveries(stores_, tenant, files, log_index, discard_statement);
       });
     }));
-    for (std::size_t index = 0; index < stores_.size() && !options_.is_adoption; ++index) {
+    for (std::size_t index = 0; index < stores_.size(); ++index) {
+      RETURN_IF_ERROR(check_space(stores_[index], file_counts[index]));
+      if (options_.is_adoption) continue;
       RETURN_IF_ERROR(check_owner(stores_[index], signatures[index]));
       const HistoryHeads& heads = histories_[index].heads;
       if (options_.needs_single_node && stores_[index].get_blobs().is_remote() && !heads.empty() &&
@@ -148,6 +152,16 @@ class Migration {
       }
     }
     return {};
+  }
+
+  /// After the fence, no delivery could free space.
+  static Result<> check_space(const LegacyStore& store, std::uint64_t file_count) {
+    if (store.get_blobs().is_remote() || store.is_absent()) return {};
+    const std::string location = store.get_blobs().get_location();
+    ASSIGN_OR_RETURN(const std::uint64_t available_bytes, get_posix_file_system().get_available_bytes(location));
+    const std::uint64_t needed_bytes = (2 << 20) + 1500 * file_count;  // The catalog may share the volume.
+    if (available_bytes >= needed_bytes) return {};
+    return make_error(ErrorCode::NoSpace, "the migration of {} needs {} free bytes, but it has {}", location, needed_bytes, available_bytes);
   }
 
   [[nodiscard]] bool is_signed(ByteView message, ByteView signature, ByteView certificate) const {

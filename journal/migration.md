@@ -1,0 +1,88 @@
+# Migrating the stores of earlier versions
+
+## Problem
+
+Four released versions wrote two store formats, with a ledger, proofs, a history, release logs, record packs, delivery records and command logs, all as files or
+objects. The catalog replaces them, and their code is deleted. A site must keep every answer that it has given, also if the migration is killed, runs twice
+at once, or meets a process of the old version that somebody forgot to stop.
+
+## Design
+
+1. **Check.** Read everything that the import will read, and write nothing. A refusal then leaves the store to the old version. This is also the dry run.
+2. **Register** the stores in the empty catalog, with the old lineage and a higher generation, and bind each store to that catalog by the record `migration`.
+3. **Fence** the old processes.
+4. **Journal** each tenant's records, 2,000 to a session of epoch 0, and import each session with the ordinary closer. Compare every row with its record.
+5. **Convert** what no journal holds, and write the epoch records. The ordinary recovery then opens the catalog.
+
+| Question | Options | Choice |
+| --- | --- | --- |
+| Where releases go | Only rows; or the journal first | The journal, so a rebuild keeps them, and the closer is reused |
+| How it resumes | The study's archives with deterministic names; or read the existing sessions and journal what they lack | The second. The input is not constant: a tenant takes files, and a fenced node can still add a record to a bucket |
+| Committed, unpublished files | Port the old publisher (592 lines); send them again; or hand them to the closer | One rename makes each a blob without an outcome, which the closer verifies and publishes |
+| Releases of a copied store, and of format 1 | Hash every file; or check one when a satellite asks | The second: their sessions have a copy ID that no store has |
+| Partial uploads | Convert three layouts; or send them again | Send again: all stored bytes of each file that was not committed |
+| Old cursors | Start again; a table in the catalog; or an index beside the tenant's log | The index. I had built the table, but a tenant with only store access cannot read it. A converted cursor carries the ranges that it had passed, so it neither repeats nor skips |
+| A damaged record | Import it as unresolved; or refuse | Refuse, because such a row needs the name and the hash. An adoption takes the log's copy |
+| Old records | Remove them; or leave them | Leave them. The manual lists them, and a test removes exactly that list |
+
+### The fence
+
+A new `format` stops only a process that starts. A new `identity/current` is noticed by an audit every 2 s, which a paused node can overtake.
+
+- In a directory, `ledger`, `history` and `deliveries` are renamed with a whiteout, and regular files take their names. No version can create a record there.
+- A bucket cannot refuse a write. But since 0.2.0, a node writes a history entry before each receipt, and then checks that an earlier entry or the identity exists. So the identity
+  is replaced, and the history is moved until its listing is empty. Each receipt's ledger record is visible by then. A later record gets no receipt, and its object stays as garbage.
+- On S3, a ground node of 0.1.0 and a delivery of 0.2.0 check nothing after their start. Only the manual stops them.
+
+The new identity replaces the old one in every node's memory, which would hide a rollback that only a neighbor knows. Waiting for a link would not help the offline command. So the catalog keeps
+the old heads, and a node compares them before it announces the new identity.
+
+A default SQLite file serves one machine. A node therefore refuses to migrate a bucket by itself if several ground nodes have written its history.
+
+## What the tests found
+
+| Test | Size | Result |
+| --- | --- | --- |
+| SIGKILL at each `mkdir`, `link`, `rename`, `renameat2`, `unlink`, `pwrite64`, `fsync` and `fdatasync`, for 0.1.0 and 0.3.0 | 918 kills | The rows and the tenants' files equal those of an uninterrupted run, which a fleet then checks. The checker fails if a blob or a delivery's record is removed after the kill |
+| SIGKILL after each write to MinIO | 30 kills | The same |
+| SIGSTOP at each change of a directory, while a second migration finishes | 51 pauses | The same |
+| Released ground nodes that run or are paused, under load | 14 cases | At first, 10 of 32 runs left an unresolved file: the node published between my classification and my rename. The rename now comes first. With only `format` and the identity replaced, all 14 fail |
+
+No test cuts the power during a migration.
+
+## Measurements
+
+`benchmarks/releases/measure_migration.py`, with one tenant, files of 1 kB and every manifest compared. One run each, on 32 cores that other programs kept at a load of 45 to 95.
+
+| Releases, store, catalog | Dry run | Migration, with its own check | CPU time | Peak memory |
+| --- | --- | --- | --- | --- |
+| 10,000, tmpfs, SQLite | 0.2 s | 1.0 s | 1.4 s | 59 MB |
+| 100,000, tmpfs, SQLite | 2.7 s | 12.8 s | 17.9 s | 289 MB |
+DISKROW| 100,000, tmpfs, PostgreSQL | 4.1 s | 32.3 s | 14.8 s, without the server | 295 MB |
+| 5,000, MinIO, SQLite | 1.6 s | 3.0 s | 2.7 s | 66 MB |
+
+Memory is about 2.6 kB for each release of the largest tenant, plus the file IDs of the history.
+
+## The tests of upgrades
+
+| Former test | Now |
+| --- | --- |
+| `test_upgrade`, `test_rolling_upgrade` | Unchanged. In the second, the ground node that is not yet upgraded is now fenced, and files must flow through the other |
+| `test_upgrade_commands` | For three releases instead of one, and it waits until the node lists the command. It gains the unreadable queued command, and a node that has only the store |
+| `test_delivery_upgrade`: format 1 | Ported. The released versions, instead of this one, write the state before the migration |
+| The same: two downgrades | No downgrade exists. `test_earlier_delivery_that_still_runs_repeats_no_file`, `test_files_that_were_removed_after_their_delivery_are_not_delivered_again` |
+| Deliveries of the last release; `--since` of format 1 | `test_interrupted_deliveries_finish`, with a real kill for three releases; `test_upgrade_delivers_no_excluded_release_of_format_1` |
+| `test_mixed_publication` | `test_earlier_ground_node_acknowledges_nothing_that_the_catalog_lacks`. Claimed workspaces are in `test_migration_crashes` |
+| `test_legacy_packing` | Nothing packs any more. `test_packed_records_are_migrated` |
+| `test_unsigned_store` | The added node now migrates the unsigned store. It waits for the file, because the progress is a fault |
+| `test_restore_after_upgrade` | The restored store is refused, and after an adoption the absent file is unresolved. Root's migration leaves directories of the store's owner |
+| `test_queued_recovery`: four tests that gave a new store to an old ground node | One runs the old node from the start. The other three became one, in which a deletion that 0.3.0 queued stays guarded. An old node that skips a guarded command has no subject left |
+
+## What remains
+
+1. Memory. A tenant with 10 million releases needs about 26 GB. Sorting file IDs and times, and reading the records again for each batch, would cut most of it.
+2. A resumed migration reads all old records again, and the ground receives nothing until the end. The check requires 1.5 kB of free space for each release in a directory, but does not know the catalog's volume.
+3. A power loss at each step, on the simulated disk. `LegacyStore` uses the operating system's file system directly, and the old writers are gone, so that needs recorded stores.
+4. Imported sessions have the node 0, so the check for releases after a revocation ignores them. A rebuild loses the imported deliveries and the marks of unresolved files, as it does for later ones.
+5. In a copied bucket, only a release with a `.copy` proof counts as proved; 0.3.0 also accepted later records by their times. An intent without a claim gives an unresolved file, where 0.3.0 sent it again.
+6. A converted cursor that names several tenants keeps only the one that `--tenant` selects, so the others repeat.
