@@ -58,7 +58,8 @@ No test cuts the power during a migration.
 | --- | --- | --- | --- | --- |
 | 10,000, tmpfs, SQLite | 0.2 s | 1.0 s | 1.4 s | 59 MB |
 | 100,000, tmpfs, SQLite | 2.7 s | 12.8 s | 17.9 s | 289 MB |
-DISKROW| 100,000, tmpfs, PostgreSQL | 4.1 s | 32.3 s | 14.8 s, without the server | 295 MB |
+| 100,000, ext4 with a warm cache, SQLite | 2.9 s | 13.5 s | 17.9 s | 303 MB |
+| 100,000, tmpfs, PostgreSQL | 4.1 s | 32.3 s | 14.8 s, without the server | 295 MB |
 | 5,000, MinIO, SQLite | 1.6 s | 3.0 s | 2.7 s | 66 MB |
 
 Memory is about 2.6 kB for each release of the largest tenant, plus the file IDs of the history.

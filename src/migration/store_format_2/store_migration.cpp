@@ -161,7 +161,8 @@ class Migration {
     ASSIGN_OR_RETURN(const std::uint64_t available_bytes, get_posix_file_system().get_available_bytes(location));
     const std::uint64_t needed_bytes = (2 << 20) + 1500 * file_count;  // The catalog may share the volume.
     if (available_bytes >= needed_bytes) return {};
-    return make_error(ErrorCode::NoSpace, "the migration of {} needs {} free bytes, but it has {}", location, needed_bytes, available_bytes);
+    return make_error(ErrorCode::NoSpace, "the migration of {} needs {} free bytes, but it has {}", location,
+                      needed_bytes, available_bytes);
   }
 
   [[nodiscard]] bool is_signed(ByteView message, ByteView signature, ByteView certificate) const {
