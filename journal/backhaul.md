@@ -75,11 +75,4 @@ No symbol was sent again before the kill.
 
 ## What remains
 
-1. **A station offers its fastest path, not their sum.** Packet pairs cannot tell 32 paths of 100 Mbit/s from one uplink of 100. Let the offer grow by a quarter above the delivered total while the shared
-   controller has no window, and allow detours when all busy paths are full.
-2. **Delete `GroundRelay`,** `CreditRequest` and `StationReport`'s node lists, about 220 lines, once `[backhaul]` is required. Fleets with only configured ports still need them, and three known issues with them.
-3. A station that bypasses a node for its receiver should say so, so that the next node does not forward to it. Then make `ground_links` and `backhaul_seeds` the defaults.
-4. Dialing runs only in the daemon, so the simulator cannot inject a rebinding or a wrong address. `GroundDirectory` and `Membership` perform no I/O, and could be driven from there.
-5. A freed port shows as a link that is down, and a station with dialed ports needs a restart for a new antenna.
-6. Telemetry assumes that the ground nodes of a region have the same peers. The operations router should use the peers' reports.
-7. On 128 machines, the backhauls still lost 4.5% of their packets. Where they are dropped is not measured.
+[The next entry](default-backhaul.md) makes this design the default, and lists what remains.

@@ -20,3 +20,4 @@ sends no repair, and its last receipt arrives within the time that an efficiency
 ## Limit
 
 Stations whose sets of ground nodes are disjoint still split streams, because nothing connects the two halves.
+[Links between the ground nodes](default-backhaul.md) have since replaced this relay.

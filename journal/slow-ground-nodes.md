@@ -106,6 +106,5 @@ The machine was shared. With one node's syncs at 0.3 s, real processes still giv
 
 1. The p99 still exceeds 5 s on one of those six seeds. After a move, the repair waits for three timeouts if the new owner shows progress.
 2. After a bypass, one unstriped file of up to 1 GB can fill half of the buffer again before the weight falls. Striping each file while any weight is reduced would bound that.
-3. Each station raises the fault by itself, so one slow node gives 40 of them. The fleet's status should merge them.
-4. A region with one ground node has nothing to compare it with, and keeps using it.
-5. If each node gets only one segment of each large file, all writes are compound. A node that is 3 to 16 times slower is then found only by its delay or by small files.
+3. A region with one ground node has nothing to compare it with, and keeps using it.
+4. If each node gets only one segment of each large file, all writes are compound. A node that is 3 to 16 times slower is then found only by its delay or by small files.

@@ -74,8 +74,6 @@ with 2 Mbit/s both had none. The simulator's smallest queue, 16 KiB, does not re
 
 ## What remains
 
-1. During a bypass, query both the bypassed node and its substitute, and let the source use the report with more progress.
-2. A large file whose segments wait on one slow node stays there. In one trial, 200 MB were unfinished after 70 s beside two idle nodes.
-3. Raise a fault if a ground node's advertised address does not resolve for another node, or has another address family. Only seeds do now.
-4. Senders without a certificate can occupy all 128 pending ports. Limit them for each source host.
-5. Not tried: `emulate` with the fault `slow`, S3 stores under these faults, and a mock ground node that sends malformed records.
+[A later entry](default-backhaul.md) fixes the faults above, the segments that stayed on a slow node, the silent wrong address and the pending ports of one host.
+
+Not tried: `emulate` with the fault `slow`, S3 stores under these faults, and a mock ground node that sends malformed records.
