@@ -268,3 +268,11 @@ The clusters differ, and no run has the store queues without the catalog, so the
 | row-851 | sat-0199 | 322 MB | 67.7 | 70.6 | 89.7 | 177.2 |
 | row-1520 | sat-0533 | 40.0 MB | 0.0 | 3.1 | 99.8 | 173.9 |
 | row-1044 | sat-0201 | 252 MB | 81.3 | 81.7 | 84.1 | 171.7 |
+
+## The questions after the catalog became the default
+
+End-to-end encryption, packets in runs, links between ground nodes and the order across satellites have all changed the path since run 5.
+
+1. Do default settings reach the four targets on new seeds, with and without faults?
+2. What does a hop cost with short handoffs and real wake-ups, and what does encryption add at both ends?
+3. Is the backhauls' loss the real network's?
