@@ -71,6 +71,7 @@ its paths; [the manual](../README.md#manual) describes today's. [`bugs`](bugs/) 
 - [Scaling the ground out](ground-scale-out.md)
 - [Stations that reach only some ground nodes](partial-backhaul.md)
 - [Any ground node takes any batch](backhaul.md)
+- [One backhaul design for every fleet](default-backhaul.md)
 - [A review of slow stores, slow ground nodes and dialing](slow-ground-review.md)
 - [Slow ground nodes](slow-ground-nodes.md)
 - [The release protocol](release-protocol.md)
