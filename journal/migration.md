@@ -43,7 +43,7 @@ A default SQLite file serves one machine. A node therefore refuses to migrate a 
 
 | Test | Size | Result |
 | --- | --- | --- |
-| SIGKILL at each `mkdir`, `link`, `rename`, `renameat2`, `unlink`, `pwrite64`, `fsync` and `fdatasync`, for 0.1.0 and 0.3.0 | 918 kills | The rows and the tenants' files equal those of an uninterrupted run, which a fleet then checks. The checker fails if a blob or a delivery's record is removed after the kill |
+| SIGKILL at each `mkdir`, `link`, `rename`, `renameat2`, `unlink`, `pwrite64`, `fsync` and `fdatasync`, for 0.1.0 and 0.3.0 | 972 kills | The rows and the tenants' files equal those of an uninterrupted run, which a fleet then checks. The checker fails if a blob or a delivery's record is removed after the kill |
 | SIGKILL after each write to MinIO | 30 kills | The same |
 | SIGSTOP at each change of a directory, while a second migration finishes | 51 pauses | The same |
 | Released ground nodes that run or are paused, under load | 14 cases | At first, 10 of 32 runs left an unresolved file: the node published between my classification and my rename. The rename now comes first. With only `format` and the identity replaced, all 14 fail |
