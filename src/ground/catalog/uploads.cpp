@@ -127,9 +127,9 @@ Result<bool> Uploads::write_segment(const StagedFile& file, std::uint32_t index,
     });
     if (!segment) {
       forget_upload(file.key.file);
-      if (segment.error().code != ErrorCode::NotFound) {
+      if (const Error error = explain_error(*row, segment.error()); error.code != ErrorCode::NotFound) {
         record_store_error(file.key, row->store_index);
-        return tl::make_unexpected(segment.error());
+        return tl::make_unexpected(error);
       }
       // Another node may be committing a complete upload, or finds its loss then.
       ASSIGN_OR_RETURN(const auto current_row, read_upload(file.key));
@@ -318,12 +318,18 @@ Result<std::optional<CompleteUpload>> Uploads::verify_upload(const StagedFile& f
   if (segments.size() < segment_hashes.size()) return std::nullopt;
   const auto change_time = read_back_upload(*row, file, segments, std::move(check), release.name, now);
   if (change_time) return CompleteUpload{*row, *change_time};
-  const ErrorCode code = change_time.error().code;
+  const Error error = explain_error(*row, change_time.error());
+  const ErrorCode code = error.code;
   if (code == ErrorCode::NotFound) return abandon();
   // The caller still gets the error, because the operator must learn that the store damages data.
   if (code == ErrorCode::Corrupt) RETURN_IF_ERROR(abandon());
   if (code != ErrorCode::Corrupt && code != ErrorCode::Conflict) record_store_error(file.key, row->store_index);
-  return tl::make_unexpected(change_time.error());
+  return tl::make_unexpected(error);
+}
+
+Error Uploads::explain_error(const UploadRow& row, const Error& error) const {
+  if (error.code != ErrorCode::NotFound || has_catalog_store(get_store(row)) != false) return error;
+  return {ErrorCode::Unavailable, fmt::format("{} holds no delivery store", get_store(row).get_location())};
 }
 
 Result<std::optional<ChangeTime>> Uploads::read_back_upload(const UploadRow& row, const StagedFile& file,

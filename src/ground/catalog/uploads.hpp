@@ -88,6 +88,8 @@ class Uploads {
   /// Returns the number of uploads that `condition` selects and that are now gone.
   Result<std::size_t> remove_uploads(const char* condition, std::vector<SqlValue> parameters);
   void forget_upload(const FileKey& key);
+  /// An upload is not lost if only this node lacks its volume.
+  [[nodiscard]] Error explain_error(const UploadRow& row, const Error& error) const;
   [[nodiscard]] BlobStore& get_store(const UploadRow& row) const { return *locations_[row.store_index].store; }
 
   Database& database_;

@@ -59,6 +59,9 @@ class CatalogSite {
         .read_clock = [this] { return now; },
         .takeover_delay = process_settings.takeover_delay,
         .challenge_duration = {}};
+    catalog_settings.open_location = [&process, settings](const std::string& name) -> Result<CatalogLocation> {
+      return CatalogLocation{open_directory_blob_store(*process.file_system, name, settings)};
+    };
     for (std::size_t index = 0; index < kinds_.size(); ++index) {
       std::shared_ptr<BlobStore>& store = catalog_settings.locations.emplace_back().store;
       if (kinds_[index] == 'd') {

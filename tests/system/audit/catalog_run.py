@@ -23,8 +23,8 @@ from minio_server import BUCKET, MinioServer
 from postgres_server import PostgresServer
 
 SEGMENT_BYTES = 5 << 20
-COMMON_FAULTS = ("kill_ground", "pause_ground", "unmount_store", "skip_store", "adopt_stores", "restore_catalog",
-                 "remove_catalog")
+COMMON_FAULTS = ("kill_ground", "pause_ground", "unmount_store", "restart_without_store", "adopt_stores",
+                 "restore_catalog", "remove_catalog")
 SQLITE_FAULTS = ("restore_open_catalog",)
 POSTGRES_FAULTS = ("restart_primary", "pause_primary", "promote_standby")
 BUCKET_FAULTS = ("restart_bucket",)
@@ -179,21 +179,18 @@ class CatalogSite:
             directory.mkdir()
         yield
         with self.tenant.lock:
-            with suppress(FileNotFoundError):  # A publication in progress can have created it, but not filled it.
-                (directory / TENANT).rmdir()
             self.directories[index] = unmounted.rename(directory)  # Fails if a node has written into the mount point.
 
     def unmount_store(self) -> None:
         with self.hide_store():
             self.wait_for_receipts()
 
-    def skip_store(self) -> None:
+    def restart_without_store(self) -> None:
         """Restarts the database while a store is down."""
         with self.hide_store():
             with self.kill_nodes(len(self.grounds)):
                 if self.servers:
                     self.restart_primary()
-            wait_until(lambda: self.grounds[0].send_request("POST", "/v1/stores/skip").status == 200, interval_s=0.5)
             self.wait_for_receipts()
         self.wait_randomly()
 
