@@ -183,6 +183,21 @@ def test_store_that_another_node_uses_cannot_be_given_up(fleet):
         assert "another running" in run_store_command(site.grounds[1], "retire", "1", "--lost", exit_code=6).stderr
 
 
+def test_node_that_lacks_the_same_old_entry_does_not_prevent_an_adoption(fleet):
+    ground = start_chain(fleet, "first")
+    [entry] = fleet.store_directory.glob(".crossflow/journal/*/2")
+    for file_id in "second", "third":
+        ground.stop()
+        ground.start()
+        send_file(fleet, file_id, "--wait")
+    entry.unlink()
+    fleet.add_node("ground-2", "ground").start()
+    send_file(fleet, "first")
+    wait_until(lambda: any("has no intact" in event["error"] for event in ground.read_log_events("store_errors")))
+    assert "Adopted" in run_store_command(ground, "adopt").stdout
+    wait_for_receipt(fleet, "first")
+
+
 def test_adoption_records_the_files_that_a_restore_has_lost(fleet):
     ground = start_chain(fleet, "kept", "taken")
     wait_until(lambda: not list(fleet.store_directory.glob(".crossflow/publishing/*/*")))  # It has journaled both.

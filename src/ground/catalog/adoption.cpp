@@ -63,6 +63,7 @@ Result<std::vector<std::size_t>> Recovery::adopt_stores(std::optional<std::size_
   }
   CatalogState adopted{.epoch = stored_state.epoch};
   std::vector<std::size_t> faulty_indices;
+  std::map<std::size_t, std::string> missing_entries;
   for (std::size_t index = 0; index < locations_.size(); ++index) {
     if (index < recorded.rows.size() && !recorded.rows[index].is_in_service()) {
       adopted.stores.push_back(recorded.rows[index]);
@@ -70,7 +71,8 @@ Result<std::vector<std::size_t>> Recovery::adopt_stores(std::optional<std::size_
     }
     const std::string location = locations_[index].store->get_location();
     const std::optional<EpochRecord>& record = recorded.records[index];
-    const Result<StoreRow> row = adopt_store(state, index, record, epoch, may_create, known, now);
+    std::string missing_entry;
+    const Result<StoreRow> row = adopt_store(state, index, record, epoch, may_create, known, now, missing_entry);
     if (!row) return make_error(row.error().code, "store {}: {}", location, row.error().message);
     if (row->adoption_epoch == epoch && store_index.value_or(index) != index)
       return make_error(ErrorCode::Conflict, "store {} needs an adoption too, so omit the index", location);
@@ -80,15 +82,17 @@ Result<std::vector<std::size_t>> Recovery::adopt_stores(std::optional<std::size_
     if (record) adopted.stores.back().recorded_epoch = record->epoch;
     if (row->adoption_epoch == epoch) RETURN_IF_ERROR(add_loss_statements(index, known, statements));
     if (row->adoption_epoch == epoch || index >= state.stores.size() || !is_own_catalog(state, known) ||
-        !check_store_and_heads(state.stores[index], {}))
+        !check_store_and_heads(state.stores[index], {})) {
       faulty_indices.push_back(index);
+      missing_entries[index] = missing_entry;
+    }
   }
   if (faulty_indices.empty()) return faulty_indices;
   for (const StoreRow& row : adopted.stores) {
     if (!row.is_in_service())
       statements.push_back(make_archive_move(row.identity.index, find_active_store(adopted).value_or(0)));
   }
-  RETURN_IF_ERROR(challenge_stores(stored_state, faulty_indices, recorded.records, challenge_duration));
+  RETURN_IF_ERROR(challenge_stores(stored_state, missing_entries, recorded.records, challenge_duration));
   RETURN_IF_ERROR(start_epoch(adopted, epoch, std::move(statements)));
   return faulty_indices;
 }
@@ -112,20 +116,20 @@ Result<> Recovery::add_loss_statements(std::size_t store_index, const KnownStore
 }
 
 /// The fault may be this node's alone. Another node then shares either its catalog or its store, and answers there.
-Result<> Recovery::challenge_stores(const CatalogState& state, std::span<const std::size_t> indices,
+Result<> Recovery::challenge_stores(const CatalogState& state,
+                                    const std::map<std::size_t, std::string>& missing_entries,
                                     std::span<const std::optional<EpochRecord>> records, Duration duration) {
   if (duration == Duration()) return {};
-  for (const std::size_t index : indices) {
-    RETURN_IF_ERROR(database_.run_write({{"UPDATE stores SET is_challenged = 1 WHERE store_id = $1", {index}}}));
-    if (records[index])
-      RETURN_IF_ERROR(
-          ignore_error(ErrorCode::AlreadyExists, locations_[index].store->create_record(kChallengeKey, "")));
+  for (const auto& [index, key] : missing_entries) {
+    RETURN_IF_ERROR(database_.run_write(
+        {{"UPDATE stores SET is_challenged = 1, challenged_entry = $2 WHERE store_id = $1", {index, key}}}));
+    if (records[index]) RETURN_IF_ERROR(locations_[index].store->replace_record(kChallengeKey, key));
   }
   std::this_thread::sleep_for(duration);
   ASSIGN_OR_RETURN(const CatalogState later_state, read_state());
   if (later_state.epoch != state.epoch || later_state.stores.size() != state.stores.size())
     return make_error(ErrorCode::Unavailable, "the catalog has changed during the adoption");
-  for (const std::size_t index : indices) {
+  for (const auto& [index, key] : missing_entries) {
     BlobStore& store = *locations_[index].store;
     ASSIGN_OR_RETURN(const bool has_record, records[index] ? store.has_record(kChallengeKey) : true);
     if (has_record && (index >= state.stores.size() || later_state.stores[index].is_challenged)) continue;
@@ -139,7 +143,7 @@ Result<> Recovery::challenge_stores(const CatalogState& state, std::span<const s
 
 Result<StoreRow> Recovery::adopt_store(const CatalogState& state, std::size_t store_index,
                                        const std::optional<EpochRecord>& record, std::uint64_t epoch, bool may_create,
-                                       const KnownStores& known, WallTime now) {
+                                       const KnownStores& known, WallTime now, std::string& missing_entry) {
   BlobStore& store = *locations_[store_index].store;
   const bool is_listed = store_index < state.stores.size();
   const StoreRow new_row = draw_store_row(store_index, now);
@@ -163,11 +167,10 @@ Result<StoreRow> Recovery::adopt_store(const CatalogState& state, std::size_t st
   if (const auto& authorize_creation = locations_[store_index].authorize_creation; !has_store && authorize_creation)
     RETURN_IF_ERROR(authorize_creation(/*is_adoption=*/true));
   row.location = new_row.location;
-  Result<> result = record && record->epoch >= row.recorded_epoch ? check_identity(known, row.identity)
-                                                                  : make_error(ErrorCode::Conflict, "");
-  if (result) result = check_journal(row, known);
-  if (result) return row;
-  if (result.error().code != ErrorCode::Conflict) return tl::make_unexpected(result.error());
+  if (record && record->epoch >= row.recorded_epoch && check_identity(known, row.identity)) {
+    ASSIGN_OR_RETURN(missing_entry, find_journal_gap(row, known));
+    if (missing_entry.empty()) return row;
+  }
 
   StoreIdentity identity = new_row.identity;
   identity.generation = row.identity.generation + 1;
@@ -180,23 +183,33 @@ Result<StoreRow> Recovery::adopt_store(const CatalogState& state, std::size_t st
   return StoreRow{.identity = identity, .location = row.location, .adoption_epoch = epoch};
 }
 
-Result<> Recovery::check_journal(const StoreRow& row, const KnownStores& known) {
+Result<std::string> Recovery::find_journal_gap(const StoreRow& row, const KnownStores& known) {
   BlobStore& store = *locations_[row.identity.index].store;
   HistoryHeads heads = known.contains(row.identity) ? known.at(row.identity) : HistoryHeads();
-  for (const auto& [session, number] : heads) RETURN_IF_ERROR(check_batch_entry(store, session, number));
+  for (const auto& [session, number] : heads) {
+    const Result<> result = check_batch_entry(store, session, number);
+    if (!result) return ignore_error(ErrorCode::Conflict, result).map([&] { return get_entry_key(session, number); });
+  }
   ASSIGN_OR_RETURN(const auto rows, database_.read_rows({"SELECT node_id, session_id, nonce, last_entry FROM sessions"
                                                          " WHERE store_id = $1",
                                                          {row.identity.index}}));
-  for (const SqlRow& session : rows) {
-    std::uint64_t& number = heads[parse_session_name(session)];
-    number = std::max(number, session[3].get_unsigned());
+  HistoryHeads last_entries;
+  for (const SqlRow& session : rows) last_entries[parse_session_name(session)] = session[3].get_unsigned();
+  ASSIGN_OR_RETURN(const auto archived_sessions, list_sessions(store, kArchiveArea));
+  for (const SessionName& session : archived_sessions) {
+    const auto archive =
+        last_entries.contains(session) ? std::nullopt : read_archive(store, session).value_or(std::nullopt);
+    if (archive && archive->archived_store_index == row.identity.index) last_entries[session] = archive->last_entry;
   }
+  for (const auto& [session, number] : last_entries) heads[session] = std::max(heads[session], number);
   ASSIGN_OR_RETURN(const auto sessions, list_sessions(store));
   for (const SessionName& session : sessions) heads.try_emplace(session);
   for (const auto& [session, number] : heads) {
-    if (!row.may_lack_session(get_session_id(session))) RETURN_IF_ERROR(check_entries(store, session, number));
+    if (row.may_lack_session(get_session_id(session))) continue;
+    ASSIGN_OR_RETURN(std::string key, find_missing_entry(store, session, number));
+    if (!key.empty()) return key;
   }
-  return {};
+  return std::string();
 }
 
 }  // namespace crossflow

@@ -63,7 +63,7 @@ Result<> write_in_epoch(Database& database, std::uint64_t epoch, Statements stat
 Statement make_store_update(const StoreRow& store) {
   const StoreIdentity& identity = store.identity;
   return {
-      "INSERT INTO stores VALUES ($1, $2, $9, $3, $4, $5, $6, $7, $8, 0, 0) ON CONFLICT (store_id) DO UPDATE SET"
+      "INSERT INTO stores VALUES ($1, $2, $9, $3, $4, $5, $6, $7, $8, 0, '', 0) ON CONFLICT (store_id) DO UPDATE SET"
       " location = $2, generation = $3, creation_time_ms = $4, identity_id = $5, lineage_id = $6, adoption_epoch = $7,"
       " recorded_epoch = $8, state = $9, is_challenged = 0",
       {identity.index, store.location, identity.generation, identity.creation_time_ms, identity.id, identity.lineage_id,

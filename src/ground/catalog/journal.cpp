@@ -123,8 +123,9 @@ class JournalReader {
       const std::uint64_t number = new_numbers[index];
       if (journal::Entry entry; parse_checked_record(texts[index].value_or(""), entry) && add_entry(number, entry))
         continue;
+      missing_key = get_entry_key(session_, number);
       if (!bounds_.may_lack_entries) return tl::make_unexpected(make_missing_entry_error(session_, number));
-      if (number > bounds_.last_entry) journal.gap_keys.insert(get_entry_key(session_, number));
+      if (number > bounds_.last_entry) journal.gap_keys.insert(missing_key);
     }
     journal.last_entry = std::max(journal.last_entry, last_number);
     return {};
@@ -154,6 +155,7 @@ class JournalReader {
 
   SealedJournal journal;
   bool is_sealed = false;
+  std::string missing_key;  ///< Of the latest entry that could not be read.
 
  private:
   BlobStore& store_;
@@ -168,11 +170,14 @@ std::string encode_checked_record(const google::protobuf::MessageLite& message) 
   return std::string(as_string_view(compute_sha256(as_byte_view(body)))) + body;
 }
 
+bool has_valid_checksum(std::string_view text) {
+  return text.size() >= sizeof(Digest) &&
+         text.starts_with(as_string_view(compute_sha256(as_byte_view(text.substr(sizeof(Digest))))));
+}
+
 bool parse_checked_record(std::string_view text, google::protobuf::MessageLite& message) {
-  if (text.size() < sizeof(Digest)) return false;
-  const std::string_view body = text.substr(sizeof(Digest));
-  return text.starts_with(as_string_view(compute_sha256(as_byte_view(body)))) &&
-         message.ParseFromArray(body.data(), static_cast<int>(body.size()));
+  return has_valid_checksum(text) &&
+         message.ParseFromArray(text.data() + sizeof(Digest), static_cast<int>(text.size() - sizeof(Digest)));
 }
 
 std::string get_session_directory(const SessionName& session) {
@@ -206,8 +211,9 @@ Result<> check_batch_entry(BlobStore& store, const SessionName& session, std::ui
   return tl::make_unexpected(make_missing_entry_error(session, entry_number));
 }
 
-Result<> check_entries(BlobStore& store, const SessionName& session, std::uint64_t entry_count) {
-  return JournalReader(store, session, {.last_entry = entry_count}).read_new_entries();
+Result<std::string> find_missing_entry(BlobStore& store, const SessionName& session, std::uint64_t entry_count) {
+  JournalReader reader(store, session, {.last_entry = entry_count});
+  return ignore_error(ErrorCode::Conflict, reader.read_new_entries()).map([&] { return reader.missing_key; });
 }
 
 Result<> create_entry(BlobStore& store, const SessionName& session, std::uint64_t entry_number, EntryKind kind,

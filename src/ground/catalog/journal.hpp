@@ -34,7 +34,8 @@ enum class EntryKind : std::uint8_t { Batch, Seal, Closure };
 
 /// Prefixes `message` with its SHA-256.
 std::string encode_checked_record(const google::protobuf::MessageLite& message);
-/// Returns false unless encode_checked_record() made `text`.
+/// These return false unless encode_checked_record() made `text`.
+bool has_valid_checksum(std::string_view text);
 bool parse_checked_record(std::string_view text, google::protobuf::MessageLite& message);
 
 std::string get_session_directory(const SessionName& session);
@@ -44,8 +45,8 @@ Result<std::vector<SessionName>> list_sessions(BlobStore& store, std::string_vie
 Result<> check_entry(BlobStore& store, const SessionName& session, std::uint64_t entry_number);
 /// As check_entry(), for a head. A seal that has taken its number after a restore does not count.
 Result<> check_batch_entry(BlobStore& store, const SessionName& session, std::uint64_t entry_number);
-/// Fails with Conflict unless the session has at least `entry_count` entries, and all of them are intact.
-Result<> check_entries(BlobStore& store, const SessionName& session, std::uint64_t entry_count);
+/// Returns the key of a missing or damaged entry of a session that has at least `entry_count`, or an empty string.
+Result<std::string> find_missing_entry(BlobStore& store, const SessionName& session, std::uint64_t entry_count);
 /// Fails with AlreadyExists if the entry exists with another content.
 Result<> create_entry(BlobStore& store, const SessionName& session, std::uint64_t entry_number, EntryKind kind,
                       std::span<const Proposal* const> proposals, const ProposalOutcomes& outcomes,

@@ -62,6 +62,25 @@ Result<> close_earlier_sessions(Database& database, BlobStore& store, const Cata
   return {};
 }
 
+/// A check reads only the latest entries, so this node objects only if it has the one that the adoption misses.
+Result<> answer_challenges(Database& database, BlobStore& store, const StoreRow& row, const EpochRecord& record) {
+  const auto may_object = [&](const std::string& key) {
+    return key.empty() ||
+           store.read_record(key).map([](const auto& text) { return text && has_valid_checksum(*text); }) != false;
+  };
+  if (record.is_challenged) {
+    ASSIGN_OR_RETURN(const auto key, store.read_record(kChallengeKey));
+    if (key && may_object(*key)) RETURN_IF_ERROR(store.remove_record(kChallengeKey));
+  }
+  if (!row.is_challenged) return {};
+  const std::vector<SqlValue> index{row.identity.index};
+  ASSIGN_OR_RETURN(const auto keys,
+                   database.read_rows({"SELECT challenged_entry FROM stores WHERE store_id = $1", index}));
+  if (keys.empty() || may_object(keys[0][0].get_text()))
+    RETURN_IF_ERROR(database.run_write({{"UPDATE stores SET is_challenged = 0 WHERE store_id = $1", index}}));
+  return {};
+}
+
 }  // namespace
 
 Result<> check_identity(const KnownStores& known, const StoreIdentity& identity) {
@@ -87,6 +106,9 @@ Result<> check_store(Database& database, BlobStore& store, const StoreRow& row, 
       database.run_read({{"SELECT 1 FROM epochs WHERE epoch = $1 AND nonce = $2", {record->epoch, record->nonce}},
                          {"SELECT node_id, session_id, nonce, last_entry FROM sessions WHERE store_id = $1"
                           " AND last_entry > 0 ORDER BY update_number DESC LIMIT 2",
+                          {identity.index}},
+                         {"SELECT node_id, session_id, nonce, last_entry FROM sessions WHERE store_id = $1"
+                          " AND state <> 'closed' AND state = 'fenced' AND last_entry > 0 ORDER BY session_id LIMIT 2",
                           {identity.index}}}));
   const StoreIdentity& stored_identity = record->stores[identity.index].identity;
   if (record->epoch >= row.adoption_epoch && stored_identity != identity &&
@@ -108,19 +130,19 @@ Result<> check_store(Database& database, BlobStore& store, const StoreRow& row, 
     return make_error(ErrorCode::Conflict, "it is restored: its epoch is {}, expected {}", record->epoch,
                       row.recorded_epoch);
   std::vector<EntryName> entries;
-  for (const SqlRow& session : results[1].rows)
-    entries.push_back({parse_session_name(session), session[3].get_unsigned()});
+  // A session that has lost an entry stays fenced, while others can become more recent.
+  for (const StatementResult& result : std::span(results).subspan(1)) {
+    for (const SqlRow& session : result.rows)
+      entries.push_back({parse_session_name(session), session[3].get_unsigned()});
+  }
   // The entries that other nodes have added since a restore must not hide it.
   if (latest_entry) entries.push_back(*latest_entry);
   std::erase_if(entries, [&](const EntryName& entry) { return row.may_lack_session(get_session_id(entry.session)); });
   for (const EntryName& entry : entries) RETURN_IF_ERROR(check_entry(store, entry.session, entry.number));
   if (!entries.empty()) latest_entry = entries.front();
-  if (answers_challenge) store.refresh_copy_id();
-  if (answers_challenge && record->is_challenged) RETURN_IF_ERROR(store.remove_record(kChallengeKey));
-  if (answers_challenge && row.is_challenged)
-    RETURN_IF_ERROR(
-        database.run_write({{"UPDATE stores SET is_challenged = 0 WHERE store_id = $1", {identity.index}}}));
-  return {};
+  if (!answers_challenge) return {};
+  store.refresh_copy_id();
+  return answer_challenges(database, store, row, *record);
 }
 
 Result<> record_epoch(Database& database, const CatalogLocation& location, const CatalogState& state,

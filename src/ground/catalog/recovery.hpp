@@ -94,14 +94,15 @@ class Recovery {
   BatchResults check_stores(const CatalogState& state, const KnownStores& heads, bool has_timeout);
   /// `results` are those of check_stores().
   Result<> finish_epoch(const CatalogState& state, BatchResults results);
-  /// Returns the row that `store_index` has after an adoption in `epoch`.
+  /// Returns the row that `store_index` has after an adoption in `epoch`, and sets the key of an entry that it lacks.
   Result<StoreRow> adopt_store(const CatalogState& state, std::size_t store_index,
                                const std::optional<EpochRecord>& record, std::uint64_t epoch, bool may_create,
-                               const KnownStores& known, WallTime now);
-  Result<> challenge_stores(const CatalogState& state, std::span<const std::size_t> indices,
+                               const KnownStores& known, WallTime now, std::string& missing_entry);
+  /// `missing_entries` has each challenged store's index, with the key of an entry that it lacks or an empty string.
+  Result<> challenge_stores(const CatalogState& state, const std::map<std::size_t, std::string>& missing_entries,
                             std::span<const std::optional<EpochRecord>> records, Duration duration);
-  /// Fails with Conflict if any entry is missing. It reads the whole journal.
-  Result<> check_journal(const StoreRow& row, const KnownStores& known);
+  /// As find_missing_entry(), for the whole journal.
+  Result<std::string> find_journal_gap(const StoreRow& row, const KnownStores& known);
   /// Names the store in an error. Each process starts with another store, so that they share the work.
   /// It omits the stores that are retired, or have failed in `earlier_results`.
   BatchResults visit_stores(const CatalogState& state, const std::function<Result<>(std::size_t store_index)>& visit,

@@ -106,7 +106,7 @@ Result<Retirement> Recovery::retire_store(std::size_t store_index, bool is_lost,
   if (row.is_in_service() && is_lost) {
     if (checks[store_index]) return make_error(ErrorCode::Conflict, "store {} works, so omit --lost", row.location);
     const std::vector<std::optional<EpochRecord>> records(state.stores.size());
-    RETURN_IF_ERROR(challenge_stores(state, {&store_index, 1}, records, challenge_duration));
+    RETURN_IF_ERROR(challenge_stores(state, {{store_index, ""}}, records, challenge_duration));
     statements.insert(statements.end(),
                       {{"DELETE FROM claims WHERE session_id IN (SELECT session_id FROM sessions WHERE store_id = $1)",
                         {store_index}},

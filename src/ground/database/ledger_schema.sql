@@ -32,6 +32,7 @@ CREATE TABLE IF NOT EXISTS stores (
   adoption_epoch BIGINT NOT NULL,       -- In which it got that identity. It may lack what earlier sessions wrote.
   recorded_epoch BIGINT NOT NULL,       -- Of the latest epoch record that the store is known to have.
   is_challenged BIGINT NOT NULL DEFAULT 0,  -- An adoption sets it, and a node that can use the store clears it.
+  challenged_entry TEXT NOT NULL DEFAULT '',  -- If that adoption misses an entry, the node must have it.
   imported_epoch BIGINT NOT NULL        -- The latest epoch whose recovery has imported the store's journal.
 );
 
