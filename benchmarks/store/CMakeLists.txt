@@ -1,2 +1,3 @@
 add_executable(s3_latency_proxy s3_latency_proxy.cpp)
 target_link_libraries(s3_latency_proxy PRIVATE crossflow_base)
+add_library(slow_syncs MODULE slow_syncs.cpp)

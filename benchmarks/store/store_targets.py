@@ -57,7 +57,7 @@ def attach_s3_store(ground: Node, request_log_path: Path) -> Iterator[None]:
         yield
 
 
-def spool_files(source: Node, file_count: int, file_bytes: int) -> None:
+def spool_files(source: Node, file_count: int, file_bytes: int, *options: str) -> None:
     directory = source.log_path.with_suffix(".input")
     directory.mkdir()
     content = memoryview(os.urandom(min(file_bytes, 10_000_019)))
@@ -66,7 +66,7 @@ def spool_files(source: Node, file_count: int, file_bytes: int) -> None:
             file.write(os.urandom(min(file_bytes, 16)))
             while file.tell() < file_bytes:
                 file.write(content[: file_bytes - file.tell()])
-    source.send_files(directory, timeout=None)
+    source.send_files(*options, directory, timeout=None)
     for path in directory.iterdir():
         path.write_bytes(b"")  # Recently deleted inodes slow down file creation on ext4 without a journal.
     wait_until(lambda: source.get_report()["hop_distance"])
