@@ -175,7 +175,7 @@ run_operator_suite() {
   "$PYTHON" benchmarks/fleet/measure_spread.py --plan-days 7
   build/release/fleet_benchmarks --benchmark_filter=operate_fleet
   "$PYTHON" benchmarks/fleet/measure_features.py
-  "$PYTHON" benchmarks/releases/measure_queries.py
+  "$PYTHON" benchmarks/releases/measure_large_catalog.py
   for run in steady_fiftieth_bytes:1 "saturated:${SCALE:-0.02}"; do
     is_selected "${run%:*}" || continue
     run_scenario operator "${seeds[0]}" "${run%:*}" emulate --scale "${run#*:}" --duration 90 --drain 0 &

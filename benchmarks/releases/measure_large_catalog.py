@@ -20,7 +20,7 @@ from pathlib import Path
 
 REPOSITORY = Path(__file__).resolve().parents[2]
 sys.path[:0] = [str(REPOSITORY / "tests/system"), str(REPOSITORY / "benchmarks/store")]
-from local_fleet import TENANT, LocalFleet, create_fleet, run_crossflow, wait_until  # noqa: E402
+from local_fleet import TENANT, LocalFleet, Node, create_fleet, run_crossflow, wait_until  # noqa: E402
 from store_targets import add_sources, measure_drain, spool_files  # noqa: E402
 
 FILE_COUNT = 20_000
@@ -37,7 +37,7 @@ FILTERS = [
 
 
 def add_releases(path: Path, release_count: int) -> None:
-    """Copies the one release in `path`. TENANT gets half of the copies, and 29 others the rest. Their IDs are random."""
+    """Copies the one release in `path`. TENANT gets half of the copies, and 29 others the rest. IDs are random."""
     release_time = f"{START_TIME_US} + number * {YEAR_US // release_count}"
     values = {
         "file_number": "number + 1",
@@ -91,6 +91,7 @@ def fill_catalog(fleet: LocalFleet, path: Path, release_count: int) -> None:
     with path.open("rb") as file:
         os.fsync(file.fileno())
     ground.start()
+    wait_for_recovery(ground)
 
 
 @contextmanager
@@ -141,17 +142,24 @@ def measure_rate(fleet: LocalFleet, label: str) -> None:
     print(json.dumps({"catalog": label} | {name: figures[name] for name in names}), flush=True)
 
 
+def wait_for_recovery(ground: Node) -> None:
+    """Queries also succeed before it has begun, but a command's records are readable only afterwards."""
+    wait_until(lambda: "log_error" not in ground.send_request("GET", "/v1/fleet/command-targets").json)
+    wait_until(lambda: ground.send_request("GET", "/v1/releases?limit=1").status == 200)
+
+
 def measure_pages(fleet: LocalFleet) -> None:
     ground = fleet.nodes["ground"]
     for query in FILTERS:
         ground.stop()
         ground.start()
-        wait_until(lambda: ground.send_request("GET", "/v1/releases?limit=1").status == 200)
+        wait_for_recovery(ground)
         with keep_evicting(Path(fleet.catalog)):
             start_time = time.monotonic()
             response = ground.send_request("GET", f"/v1/releases?{query}")
             seconds = round(time.monotonic() - start_time, 3)
-        print(json.dumps({"query": query, "seconds": seconds, "count": len(response.json["releases"])}), flush=True)
+        count = len(response.json["releases"]) if response.status == 200 else response.text
+        print(json.dumps({"query": query, "seconds": seconds, "count": count}), flush=True)
 
 
 def main() -> None:

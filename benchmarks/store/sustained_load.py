@@ -1,9 +1,9 @@
 #!/usr/bin/python3
 """Offers one ground node a steady stream of files from 300 tenants, and prints the times from submission to receipt.
 
-Sizes are log-uniform from 10 kB to 2 MB, arrivals are Poisson, and the tenant of rank N gets a share of 1/N. The store is
-a directory whose syncs take 25 ms, or MinIO at 30 ms a request. The catalog's syncs take 25 ms with both. Everything is in
-memory, which needs 0.4 MB a file. A latency counts from the file's scheduled time, so a late submission hides no delay.
+Sizes are log-uniform from 10 kB to 2 MB, arrivals are Poisson, and the tenant of rank N gets a share of 1/N. The store
+is a directory whose syncs take 25 ms, like those of its catalog, or MinIO at 30 ms a request. Everything is in memory,
+which needs 0.4 MB a file. A latency counts from the file's scheduled time, so a late submission hides no delay.
 """
 
 import argparse
@@ -68,7 +68,8 @@ def verify_files(fleet: LocalFleet, files: list[File]) -> None:
     ground = fleet.nodes["ground"]
     options = "--json", "--store", ground.settings["store"]["locations"][0]
     environment = os.environ | ground.environment
-    run_crossflow("releases", "verify", "--ca", fleet.directory / "keys/ca.crt", *options, env=environment, timeout=None)
+    ca_path = fleet.directory / "keys/ca.crt"
+    run_crossflow("releases", "verify", "--ca", ca_path, *options, env=environment, timeout=None)
     releases = map(json.loads, run_crossflow("releases", "list", *options, env=environment).stdout.splitlines())
     expected = sorted((file.file_id, hashlib.sha256(file.make_content()).hexdigest()) for file in files)
     if sorted((release["file_id"], release["sha256"]) for release in releases) != expected:
@@ -77,7 +78,9 @@ def verify_files(fleet: LocalFleet, files: list[File]) -> None:
 
 def run_case(fleet: LocalFleet, store_kind: str, options: argparse.Namespace) -> dict[str, Any]:
     ground = fleet.add_node("ground", "ground", mtu=options.mtu)
-    ground.command_prefix = ["env", f"LD_PRELOAD={(BINARY.parent / 'benchmarks/store/libslow_syncs.so').resolve(True)}"]
+    if store_kind == "directory":
+        library_path = (BINARY.parent / "benchmarks/store/libslow_syncs.so").resolve(strict=True)
+        ground.command_prefix = ["env", f"LD_PRELOAD={library_path}"]
     sources = add_sources(fleet, options.source_count, options)
     for node in fleet.nodes.values():
         node.settings.pop("transmit_start", None)

@@ -41,17 +41,19 @@ Result<> ProtectedFiles::check_file(const FileReader& file, bool allows_nameable
   const struct stat status = file.read_status();
   if (!S_ISREG(status.st_mode)) return {};
   const fs::path path = file.resolve_path();
-  const std::scoped_lock lock(mutex_);
+  std::unique_lock lock(mutex_);
   if (const TimePoint now = TimePoint::clock::now(); now >= cache_expiry_) {
     cache_expiry_ = now + kCacheLifetime;
     mounts_ = MountTable::read().value_or(MountTable());
     ordinary_directories_.clear();
   }
-  for (const fs::path& alias : mounts_.list_aliases(path)) {
-    if (alias != path && find_file_identity(alias) != FileIdentity::from_status(status)) continue;
-    RETURN_IF_ERROR(check_ancestors(alias));
-    RETURN_IF_ERROR(check_entry(alias, allows_nameable_paths));
-  }
+  auto aliases = mounts_.list_aliases(path);
+  std::erase_if(aliases, [&](const fs::path& alias) {
+    return alias != path && find_file_identity(alias) != FileIdentity::from_status(status);
+  });
+  for (const fs::path& alias : aliases) RETURN_IF_ERROR(check_ancestors(alias));
+  lock.unlock();  // The rest takes a system call for each protected path.
+  for (const fs::path& alias : aliases) RETURN_IF_ERROR(check_entry(alias, allows_nameable_paths));
   return {};
 }
 

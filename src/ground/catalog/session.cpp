@@ -13,6 +13,9 @@ namespace {
 
 using State = Offer::State;
 
+/// A smaller batch shows that the store keeps up, so it saves the round trip.
+constexpr std::size_t kMinPrefetchCount = 16;
+
 constexpr char kClaimInsertion[] =
     "INSERT INTO claims SELECT $1, $2, claim_number, $3, $4, $5, $6, 'active' FROM catalog_state"
     " WHERE NOT EXISTS (SELECT 1 FROM files WHERE tenant = $3 AND file_id = $4 AND outcome <> 'lost')"
@@ -130,6 +133,14 @@ Result<> WriterSession::run_steps(Offers offers) {
 }
 
 Result<> WriterSession::claim_offers(Offers offers) {
+  // Otherwise a catalog that exceeds the memory would read one page for each file while it holds the write lock.
+  Statements lookups;
+  for (const Offer* offer : offers) {
+    const auto& [tenant, file_id] = offer->proposal.record.key.file;
+    lookups.push_back(
+        {"SELECT 1 FROM files WHERE tenant = $1 AND file_id = $2 AND outcome <> 'lost'", {tenant, file_id}});
+  }
+  if (lookups.size() >= kMinPrefetchCount) std::ignore = catalog_.get_database().run_read(lookups);
   Statements statements{{"UPDATE catalog_state SET claim_number = claim_number + 1 RETURNING claim_number"}};
   for (const Offer* offer : offers) {
     const auto& [tenant, file_id] = offer->proposal.record.key.file;

@@ -13,6 +13,7 @@ class TransactionGroup {
 
   /// As Database::run_write(). After any error but Conflict, the transaction may have committed.
   Result<StatementResults> run_write(Statements statements);
+  [[nodiscard]] Database& get_database() const { return database_; }
 
  private:
   struct Request {

@@ -108,13 +108,12 @@ class DirectoryBlobStore final : public BlobStore {
 
   BatchResults stage_blobs(std::span<Blob* const> blobs) override {
     BatchResults results(blobs.size());
-    DirectoryMemo tenants;
+    apply_to_tenants(results, blobs, fmt::format("{}/", kPublicationArea), [&](const std::string& tenant) {
+      return check_tenant_directory(tenant).and_then([&] { return prepare_area(kPublicationArea, tenant); });
+    });
     std::uint64_t byte_count = 0;
     results.apply_step([&](std::size_t index) -> Result<> {
       const Blob& blob = *blobs[index];
-      RETURN_IF_ERROR(tenants.run_once(blob.attempt.file.tenant, [&](const std::string& tenant) {
-        return check_tenant_directory(tenant).and_then([&] { return prepare_area(kPublicationArea, tenant); });
-      }));
       RETURN_IF_ERROR(check_vacancy(blob.attempt.file));
       if (blob.upload) return {};
       RETURN_IF_ERROR(space_.check_space(byte_count + blob.release->size));
@@ -138,12 +137,10 @@ class DirectoryBlobStore final : public BlobStore {
 
   BatchResults publish_blobs(std::span<Blob* const> blobs) override {
     BatchResults results(blobs.size());
-    DirectoryMemo tenants;
     const auto group_sync = start_sync(blobs);
+    apply_to_tenants(results, blobs, root_ + "/", std::bind_front(&DirectoryBlobStore::create_tenant_directory, this));
     results.apply_step([&](std::size_t index) -> Result<> {
       const Blob& blob = *blobs[index];
-      RETURN_IF_ERROR(tenants.run_once(blob.attempt.file.tenant,
-                                       std::bind_front(&DirectoryBlobStore::create_tenant_directory, this)));
       ASSIGN_OR_RETURN(const auto content, file_system_.open_file(get_content_path(blob), OpenMode::Read));
       ASSIGN_OR_RETURN(const ChangeTime change_time, content->get_change_time());
       if (change_time != blob.verified_change_time) return make_change_error(get_content_path(blob));
@@ -441,17 +438,36 @@ class DirectoryBlobStore final : public BlobStore {
       Result<> result = group_sync->sync_changes();
       return results.apply_step([&](std::size_t /*index*/) { return result; });
     }
+    apply_to_groups(
+        results, [&](std::size_t index) { return get_directory(blobs[index]->attempt); },
+        std::bind_front(&FileSystem::sync_directory, &file_system_), get_max_caller_count());
+  }
+
+  /// The first use of a tenant's directory takes syncs, which run concurrently. prepared_areas_ then has it with
+  /// `prefix`.
+  void apply_to_tenants(BatchResults& results, std::span<Blob* const> blobs, const std::string& prefix,
+                        const auto& step) {
+    std::unique_lock lock(mutex_);
+    const bool are_prepared = std::ranges::all_of(
+        blobs, [&](const Blob* blob) { return prepared_areas_.contains(prefix + blob->attempt.file.tenant); });
+    lock.unlock();
+    apply_to_groups(
+        results, [&](std::size_t index) { return blobs[index]->attempt.file.tenant; }, step,
+        are_prepared ? 1 : get_max_caller_count());
+  }
+
+  /// Calls `step(key)` once for the items that have the same `get_key(index)`.
+  static void apply_to_groups(BatchResults& results, const auto& get_key, const auto& step, std::size_t thread_count) {
     std::map<std::string, std::size_t> indices;
-    std::vector<std::string> directories;
+    std::vector<std::string> keys;
     results.apply_step([&](std::size_t index) {
-      const auto [position, is_new] = indices.try_emplace(get_directory(blobs[index]->attempt), indices.size());
-      if (is_new) directories.push_back(position->first);
+      const auto [position, is_new] = indices.try_emplace(get_key(index), indices.size());
+      if (is_new) keys.push_back(position->first);
       return Result<>();
     });
-    const BatchResults syncs = run_in_parallel(
-        directories.size(), [&](std::size_t index) { return file_system_.sync_directory(directories[index]); },
-        get_max_caller_count());
-    results.apply_step([&](std::size_t index) { return syncs[indices.at(get_directory(blobs[index]->attempt))]; });
+    const BatchResults outcomes =
+        run_in_parallel(keys.size(), [&](std::size_t index) { return step(keys[index]); }, thread_count);
+    results.apply_step([&](std::size_t index) { return outcomes[indices.at(get_key(index))]; });
   }
 
   Result<> write_blob(Blob& blob, bool needs_sync) {

@@ -177,7 +177,7 @@ Result<bool> DeliveryTable::restart_delivery(DeliveryRow& delivery, bool is_repe
   const std::int64_t repetition_count = delivery.repetition_count + (is_repetition ? 1 : 0);
   ASSIGN_OR_RETURN(
       const bool is_updated,
-      update_row(delivery, DeliveryState::Waiting, {}, false,
+      update_row(delivery, DeliveryState::Waiting, delivery.copy, false,
                  ", queue = 'new', ready_time = 0, repetition_count = $11, size_class = " + format_size_class("$12"),
                  {repetition_count, delivery.release.record.release->size}));
   if (is_updated) delivery.repetition_count = repetition_count;

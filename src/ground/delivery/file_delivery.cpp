@@ -124,7 +124,10 @@ Result<bool> FileDelivery::stage_copy(DeliveryRow& delivery, const std::string& 
   const LedgerRecord& record = delivery.release.record;
   DeliveryCopy copy{destination.get_location(), path};
   const DeliveryCopy earlier_copy = delivery.copy;
-  if (destination.can_resume() && !earlier_copy.handle.empty() && earlier_copy.get_location() == copy.get_location()) {
+  // A handle with a second line belongs to a complete copy that was refused or is to be repeated.
+  const bool is_incomplete =
+      !earlier_copy.handle.empty() && earlier_copy.handle.find('\n') >= earlier_copy.handle.size() - 1;
+  if (destination.can_resume() && is_incomplete && earlier_copy.get_location() == copy.get_location()) {
     copy = earlier_copy;
   } else {
     // The handle is recorded first, so that a later try finds what a crash leaves behind.
@@ -170,12 +173,12 @@ Result<bool> FileDelivery::publish_copy(DeliveryRow& delivery) {
   // The file at the path may come from an earlier try, or from a request whose reply was lost.
   ASSIGN_OR_RETURN(const bool is_visible,
                    is_reachable ? destination.has_content(copy.path, *delivery.release.record.release) : false);
+  if (is_visible) return discard_copy(copy).and_then([&] { return record_publication(delivery); });
   // The row changes first, because a discarded copy cannot be told from a published one.
-  Result<bool> result = is_visible                       ? record_publication(delivery)
-                        : outcome == CopyOutcome::Absent ? table_.set_state(delivery, DeliveryState::Staged, copy)
-                                                         : table_.set_state(delivery, DeliveryState::Waiting, {});
+  const bool is_refused = outcome == CopyOutcome::Refused;
+  Result<bool> result = table_.set_state(delivery, is_refused ? DeliveryState::Waiting : DeliveryState::Staged, copy);
   if (result != true) return result;
-  if (delivery.state != DeliveryState::Staged) return discard_copy(copy).map([] { return true; });
+  if (is_refused) return discard_copy(copy).map([] { return true; });
   return make_error(ErrorCode::Conflict,
                     "cannot tell whether the tenant has had {}; copy it again with --again, or use --abandon",
                     copy.get_location());

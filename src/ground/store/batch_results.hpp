@@ -2,7 +2,6 @@
 #pragma once
 
 #include <functional>
-#include <map>
 #include <vector>
 
 #include "base/core/error.hpp"
@@ -28,19 +27,6 @@ class BatchResults {
 
  private:
   std::vector<Result<>> results_;
-};
-
-/// Runs an operation once for each distinct directory of one step of a batch.
-class DirectoryMemo {
- public:
-  Result<> run_once(const std::string& directory, const auto& operation) {
-    auto [entry, is_new] = results_.try_emplace(directory);
-    if (is_new) entry->second = operation(directory);
-    return entry->second;
-  }
-
- private:
-  std::map<std::string, Result<>> results_;
 };
 
 /// Calls `operation(index)` for each item on a few threads, to overlap the latency of a store.

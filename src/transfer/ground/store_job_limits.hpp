@@ -16,16 +16,18 @@ struct StoreJobLimits {
   std::uint64_t exempt_backlog_bytes = 0;
 };
 
-/// The syncs within one job are sequential, so the number of jobs limits the release rate.
+/// The syncs within one job are sequential, so the number of jobs limits the release rate. With syncs of 25 ms, a job
+/// takes half a second, so these allow 1,500 files or 6 Gbit a second.
 inline constexpr StoreJobLimits kDirectoryJobLimits{.whole_files = {.job_count = 12,
                                                                     .batch_size = 64,
-                                                                    .batch_bytes = 8 << 20,
+                                                                    .batch_bytes = 32 << 20,
                                                                     .reserved_job_count = 2,
                                                                     .reserved_batch_size = 8},
                                                     .segment_job_count = 16,
                                                     .query_job_count = 2,
                                                     .query_batch_size = 32,
-                                                    .commit_job_count = 1};
+                                                    .commit_job_count = 1,
+                                                    .exempt_backlog_bytes = 256 << 20};
 
 /// For 10 Gbit/s or 2,700 small files a second, at 30 ms a request and 90 MB/s a connection.
 inline constexpr StoreJobLimits kRemoteJobLimits{.whole_files = {.job_count = 16,
