@@ -9,7 +9,7 @@ namespace {
 constexpr Duration kPollInterval = 100ms;
 /// A further pass over new files finds those that another process has left.
 constexpr Duration kNewPassInterval = 10s;
-constexpr Duration kCleanupInterval = 1h;
+constexpr Duration kCleanupInterval = 1min;
 /// Another process can change a row once for each state.
 constexpr int kMaxTryCount = 5;
 constexpr std::size_t kPageRowCount = 512;
