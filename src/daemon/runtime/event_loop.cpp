@@ -7,8 +7,6 @@
 namespace crossflow {
 namespace {
 
-/// A step that delivers this many datagrams predicts more within the next poll interval.
-constexpr std::size_t kBusyDatagramCount = 8;
 /// The offset between the clocks changes only when the wall clock is set. Smaller differences are measurement noise.
 constexpr Duration kMinClockStep = 500us;
 
@@ -19,6 +17,7 @@ EventLoop::EventLoop(Node& node, Network& network, TaskQueue& tasks, Duration po
       network_(network),
       tasks_(tasks),
       poll_interval_(poll_interval),
+      coalescer_(poll_interval),
       wall_clock_(wall_clock),
       descriptors_(network.get_descriptors()) {}
 
@@ -28,7 +27,6 @@ void EventLoop::run(const TaskQueue::Task& before_poll, const TaskQueue::Task& a
     ++datagram_count_;
     node_.handle_datagram(port, datagram, arrival, now);
   };
-  TimePoint busy_until;
   while (true) {
     const TimePoint step_start = TimePoint::clock::now();
     update_wall_clock(step_start);
@@ -37,18 +35,20 @@ void EventLoop::run(const TaskQueue::Task& before_poll, const TaskQueue::Task& a
     if (has_run_tasks) descriptors_ = network_.get_descriptors();
     datagram_count_ = 0;
     network_.receive_datagrams(wall_clock_, handler);
-    if (datagram_count_ >= kBusyDatagramCount) busy_until = round_up(step_start + 1ns);
 
     const TimePoint now = TimePoint::clock::now();
     if (has_run_tasks || datagram_count_ > 0 || (node_wake_time_ && *node_wake_time_ <= now)) {
+      const std::uint64_t sent_count = network_.get_counters().sent_datagrams;
       before_poll(now);
       node_.poll(now, network_.get_sink(wall_clock_.to_wall_time(now)));
       network_.flush_datagrams();
       node_wake_time_ = node_.get_wake_time();
+      coalescer_.record_step(step_start, datagram_count_ + network_.get_counters().sent_datagrams - sent_count,
+                             node_.tolerates_late_steps());
       ++statistics_.polls;
       after_poll(now);
     }
-    wait_for_work(step_start, step_start < busy_until);
+    wait_for_work(step_start);
   }
 }
 
@@ -67,8 +67,9 @@ void EventLoop::update_wall_clock(TimePoint now) {
   node_wake_time_ = now;
 }
 
-void EventLoop::wait_for_work(TimePoint step_start, bool is_busy) {
-  const TimePoint next_step = round_up(step_start + 1ns);
+void EventLoop::wait_for_work(TimePoint step_start) {
+  const bool is_busy = step_start < coalescer_.get_end_time();
+  const TimePoint next_step = is_busy ? coalescer_.get_end_time() : round_up(step_start + 1ns);
   OptionalTime wake_time = is_busy ? next_step : get_earliest(node_wake_time_, network_.get_wake_time());
   if (wake_time) wake_time = round_up(std::clamp(*wake_time, next_step, next_step + 24h));
   tasks_.wait_for_input(wake_time == next_step ? std::span<const int>() : descriptors_, wake_time);

@@ -4,12 +4,13 @@
 #include "daemon/runtime/network.hpp"
 #include "daemon/runtime/task_queue.hpp"
 #include "node/common/node.hpp"
+#include "node/common/step_coalescer.hpp"
 
 namespace crossflow {
 
 /// A step delivers all pending datagrams and tasks, then polls the node once. Deadlines are rounded up to a multiple of
 /// `poll_interval` on the monotonic clock, which all processes of a machine share. Datagrams wake an idle node at once,
-/// and wait for the next multiple on a busy one. Only the loop's thread may call any member.
+/// and wait for a later multiple on a busy one. Only the loop's thread may call any member.
 class EventLoop final : private DecryptionTarget {
  public:
   EventLoop(Node& node, Network& network, TaskQueue& tasks, Duration poll_interval, WallClock wall_clock);
@@ -24,7 +25,7 @@ class EventLoop final : private DecryptionTarget {
   [[nodiscard]] ReceiveKey get_receive_key(PortIndex port) const override;
   void handle_decrypted_packets(PortIndex port, const DecryptedPackets& packets, TimePoint now) override;
   void update_wall_clock(TimePoint now);
-  void wait_for_work(TimePoint step_start, bool is_busy);
+  void wait_for_work(TimePoint step_start);
   void record_lateness(Duration lateness);
   [[nodiscard]] TimePoint round_up(TimePoint time) const;
 
@@ -32,6 +33,7 @@ class EventLoop final : private DecryptionTarget {
   Network& network_;
   TaskQueue& tasks_;
   Duration poll_interval_;
+  StepCoalescer coalescer_;
   WallClock wall_clock_;
   std::vector<int> descriptors_;
   OptionalTime node_wake_time_ = TimePoint();

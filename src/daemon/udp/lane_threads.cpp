@@ -14,6 +14,8 @@ namespace {
 constexpr Duration kSpinTime = 20us;
 /// Several poll intervals, and a fraction of the time that a socket can buffer.
 constexpr Duration kLoadPeriod = 8ms;
+/// A saturated link pauses for about a round trip, so a lane is given up only after this time without overload.
+constexpr Duration kReleaseDelay = 48ms;
 /// Outlasts a wait for credit.
 constexpr Duration kHighLoadDuration = 100ms;
 /// The lock is held for well under a microsecond.
@@ -77,8 +79,14 @@ void LaneThreads::update_load(Lock& /*lock*/, TimePoint now) {
   if (now < period_start_ + kLoadPeriod) return;
   const double utilization =
       to_seconds(std::exchange(busy_time_, 0ns)) / to_seconds(now - std::exchange(period_start_, now));
-  allowed_count_ = utilization > max_utilization_ ? std::min(allowed_count_ + 1, max_thread_count_)
-                                                  : subtract_saturating(allowed_count_, std::size_t{1});
+  if (utilization > max_utilization_) {
+    allowed_count_ = std::min(allowed_count_ + 1, max_thread_count_);
+  } else if (now >= release_time_) {
+    allowed_count_ = subtract_saturating(allowed_count_, std::size_t{1});
+  } else {
+    return;
+  }
+  release_time_ = now + kReleaseDelay;
 }
 
 void LaneThreads::request_threads(Lock& lock, std::size_t count, TimePoint now) {

@@ -66,6 +66,7 @@ class LaneThreads {
   Duration busy_time_{};  // From period_start_ to load_time_.
   TimePoint load_time_;
   TimePoint high_load_end_;
+  TimePoint release_time_;  // Before it, allowed_count_ does not fall.
   bool is_owner_busy_ = false;
   alignas(64) JobRunner run_job_;
   std::vector<std::jthread> threads_;

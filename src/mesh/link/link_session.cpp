@@ -358,6 +358,7 @@ void LinkSession::update_schedule(TimePoint now) {
   const std::size_t sendable_packets = get_sendable_packets(now);
   TimePoint send_time = pacer_.get_send_time() + queue_target_.get_refill_time();
   ready_time_ = pacer_.get_send_time() + static_cast<Duration::rep>(queued_packets) * packet_time;
+  status_.has_paced_window = status_.outstanding_symbols > 0 && get_controller().get_pacer() != nullptr;
   if (const Pacer* pacer = get_controller().get_pacer()) {
     const ByteCount queued_bytes = queued_packets * settings_.symbol_format.get_datagram_bytes();
     send_time = std::max(send_time, pacer->get_send_time());

@@ -81,6 +81,7 @@ struct LinkStatus {
   bool is_open_loop = false;            ///< The session has no feedback, so the satellite sends by its plan.
   bool is_mtu_black_hole = false;       ///< Only short packets arrive, so the link is not usable.
   bool has_own_queue = false;           ///< A backhaul's receiver, or a queue that the others lack, limits it.
+  bool has_paced_window = false;        ///< Congestion control paces the data in flight.
   FeatureSet features = 0;              ///< Those that both ends support. Final once the link is usable.
   Rate message_rate;                    ///< What the message channels can deliver together.
   /// How long a symbol occupies the sender's memory, and the receiver's credit, if half of the repairs are proactive.

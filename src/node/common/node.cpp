@@ -52,6 +52,8 @@ OptionalTime Node::get_wake_time() const {
   return get_earliest(ports_->get_wake_time(), fleet_agent_->get_wake_time());
 }
 
+bool Node::tolerates_late_steps() const { return ports_->tolerates_late_steps(); }
+
 void Node::set_wall_clock(WallClock wall_clock, TimePoint now) { ports_->set_wall_clock(wall_clock, now); }
 
 void Node::set_configured_contacts(std::vector<PlannedContact> contacts, TimePoint now) {

@@ -53,6 +53,8 @@ class Node : protected PortObserver {
   void poll(TimePoint now, DatagramSink& sink);
   /// Valid after poll(). It may be at or before the time of that poll.
   [[nodiscard]] virtual OptionalTime get_wake_time() const;
+  /// True if the driver may delay timers and datagrams by up to StepCoalescer::kMaxInterval.
+  [[nodiscard]] bool tolerates_late_steps() const;
   virtual void set_wall_clock(WallClock wall_clock, TimePoint now);
   /// Replaces NodeSettings::contacts. Has no effect once a signed plan applies.
   void set_configured_contacts(std::vector<PlannedContact> contacts, TimePoint now);

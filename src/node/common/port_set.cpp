@@ -210,6 +210,12 @@ OptionalTime PortSet::get_wake_time() const {
   return wake_time;
 }
 
+// A backhaul, and a link with a congestion window, send short bursts because other traffic shares their queues.
+bool PortSet::tolerates_late_steps() const {
+  return role_ == Role::Satellite &&
+         std::ranges::none_of(ports_, [](const Port& port) { return port.link.get_status().has_paced_window; });
+}
+
 std::optional<EgressLink> PortSet::get_egress_link(PortIndex port) const {
   const LinkStatus& status = get_status(port);
   if (!status.is_usable) return std::nullopt;

@@ -34,6 +34,7 @@ class PortSet final : public Egress, public FleetTransport, private LinkObserver
   void update_links(TimePoint now);
   void transmit_datagrams(TimePoint now, DatagramSink& sink);
   [[nodiscard]] OptionalTime get_wake_time() const;
+  [[nodiscard]] bool tolerates_late_steps() const;
   /// True while no port has recently carried data or any message but a fleet message, or changed its usability.
   [[nodiscard]] bool is_standby() const { return is_standby_; }
 

@@ -84,10 +84,15 @@ void SimulatedHost::run_process(std::span<const NetworkInterface::ReceivedDatagr
   for (const auto& [port, arrival, bytes, wire_bytes] : datagrams)
     node.handle_datagram(port, bytes, arrival + offset, process_time);
   client_.send_requests(process_time, get_wall_clock(*process_).to_wall_time(process_time));
+  const std::uint64_t sent_count = interface_.get_counters().sent_datagrams;
   node.poll(process_time, interface_.start_sending(now_, pool));
   interface_.finish_sending();
+  coalescer_.record_step(now_, datagrams.size() + interface_.get_counters().sent_datagrams - sent_count,
+                         node.tolerates_late_steps());
 
-  const OptionalTime wake_time = get_earliest(node.get_wake_time(), process_->executor->get_wake_time());
+  OptionalTime node_wake_time = node.get_wake_time();
+  if (node_wake_time) node_wake_time = std::max(*node_wake_time, std::max(now_, coalescer_.get_end_time()) + offset);
+  const OptionalTime wake_time = get_earliest(node_wake_time, process_->executor->get_wake_time());
   wake_time_ = std::min({wake_time ? *wake_time - offset : TimePoint::max(),
                          client_.get_wake_time().value_or(TimePoint::max()), control_profile_.get_wake_time()});
 }

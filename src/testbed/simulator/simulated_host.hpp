@@ -6,6 +6,7 @@
 
 #include "api/common/node_report.hpp"
 #include "node/common/node_settings.hpp"
+#include "node/common/step_coalescer.hpp"
 #include "testbed/run_record/run_recorder.hpp"
 #include "testbed/simulated_catalog/simulated_catalog.hpp"
 #include "testbed/simulated_disk/simulated_disk.hpp"
@@ -82,7 +83,9 @@ class SimulatedHost final : private ReceiverObserver {
   /// Starts the process if it is due, delivers datagrams, client requests and job completions, and polls the node.
   void run_step(TimePoint now, BurstPool& pool);
   /// Returns the time before which run_step() has nothing to do.
-  [[nodiscard]] TimePoint get_wake_time() const { return std::min(wake_time_, interface_.get_next_arrival()); }
+  [[nodiscard]] TimePoint get_wake_time() const {
+    return std::min(wake_time_, std::max(interface_.get_next_arrival(), coalescer_.get_end_time()));
+  }
 
   void set_conditions(const HostConditions& conditions, TimePoint now);
   /// Also makes the next step recompute when the writes to each store end.
@@ -139,6 +142,7 @@ class SimulatedHost final : private ReceiverObserver {
   SimulatedClient client_;
   std::vector<NodeReport> exit_reports_;
   HostSettings settings_;
+  StepCoalescer coalescer_{settings_.node.poll_interval};
   Random random_;
   SimulatedDisk disk_;
   bool has_disk_changed_ = false;

@@ -1,0 +1,1 @@
+crossflow_add_tests(node_common crossflow_base)
