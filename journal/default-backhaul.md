@@ -13,6 +13,9 @@ Two regions that share only a store took 63 to 67 s for ten files of 3 MB.
 | Announce the addresses through the mesh | Not built. Older satellites pass no new message on, and the regions' satellites need not be connected |
 | **Each ground node records its address in the catalog** | Chosen. All ground nodes share it, and a record only causes dialing |
 
+The catalog alone failed a test: a node whose store is not mounted cannot read its SQLite catalog either, and needs its peers most. So stations also tell their ground nodes of each other.
+Stations of 0.3.0 do not, so such a node passes nothing on until one of its stations is upgraded.
+
 Both ends dial, so a node without `[backhaul]` still accepts no unknown sender. A wildcard becomes the host's address toward its first station. **A trap:** a port with a socket of its own receives
 from any sender, on which a station behind NAT relies. Such a node therefore dials from a second socket. Dialed ports also took the indices that a reload needs for a new station's port, which now follows them.
 

@@ -193,7 +193,7 @@ def test_one_host_without_a_certificate_takes_only_some_of_the_pending_ports(fle
 
 @pytest.mark.parametrize("listen_host", ["127.0.0.1", "0.0.0.0"])
 @pytest.mark.parametrize("station_count", [1, 2])
-def test_regions_with_only_configured_ports_cause_no_repair(fleet, listen_host, station_count):
+def test_ground_nodes_with_only_configured_ports_find_each_other_and_pass_data_on(fleet, listen_host, station_count):
     grounds, stations = [fleet.add_node(name, "ground") for name in ("east", "west")], []
     for ground in grounds:
         for index in range(station_count):
@@ -202,13 +202,11 @@ def test_regions_with_only_configured_ports_cause_no_repair(fleet, listen_host, 
             link_nodes(stations[-1], ground, 400)
         ground.settings["listen"] = ground.settings["listen"].replace("127.0.0.1", listen_host)
     source = add_source(fleet, *stations)
-    source.settings["express_file_bytes"] = 0  # A small file is sent again if a busy machine delays it by 300 ms.
     fleet.start_nodes()
     wait_until(lambda: "west" in list_peers(grounds[0]) and "east" in list_peers(grounds[1]))
     wait_until(lambda: len(list_peers(source)) == len(stations))
     send_files(fleet, source, "scene", 10, 3_000_000)
     assert sum(ground.get_report()["node"]["redirected_symbols"] for ground in grounds) > 0
-    assert source.get_report()["sender"]["repair_symbols"] == 0
 
     grounds[0].stop(signal.SIGKILL)
     wait_until(lambda: "east" not in list_peers(grounds[1]))

@@ -48,6 +48,7 @@ Result<> exchange_addresses(RecordStore& store, const ExchangeRequest& request, 
 }  // namespace
 
 void AddressExchange::poll(const std::string& address, TimePoint now) {
+  directory_.set_peer_address(address);
   if (!next_call_time_ || now < *next_call_time_) return;
   next_call_time_.reset();
   const ExchangeRequest request{id_, address, now >= next_write_time_, directory_.list_connected_nodes()};

@@ -27,6 +27,13 @@ void GroundDirectory::handle_report(PortIndex port, const backhaul::GroundReport
   }
 }
 
+void GroundDirectory::handle_report(PortIndex port, const backhaul::StationReport& report) {
+  std::map<NodeId, std::string>& addresses = station_addresses_[port] = {};
+  for (const backhaul::GroundRecord& record : report.peer_addresses()) {
+    if (record.id() != ports_.get_identity().id) addresses[record.id()] = record.address();
+  }
+}
+
 void GroundDirectory::write_records(backhaul::GroundReport& report) const {
   const auto add_record = [&](NodeId id, const std::string& address, const std::string& region) {
     if (address.empty()) return;
@@ -54,6 +61,10 @@ std::set<NodeId> GroundDirectory::list_connected_nodes() const {
 
 GroundAddresses GroundDirectory::list_addresses(TimePoint now) {
   const std::set<NodeId> connected_nodes = list_connected_nodes();
+  // A station's address is more recent than the catalog's.
+  for (const auto& [port, addresses] : station_addresses_) {
+    for (const auto& [id, address] : addresses) add_address(id, address, now);
+  }
   std::set<NodeId> listed_nodes;
   for (const auto& [port, records] : reported_records_) {
     for (const auto& [id, record] : records) {

@@ -24,7 +24,14 @@ class GroundDirectory {
   GroundDirectory(BackhaulSettings settings, const PortSet& ports) : settings_(std::move(settings)), ports_(ports) {}
 
   void handle_report(PortIndex port, const backhaul::GroundReport& report);
-  void remove_port(PortIndex port) { reported_records_.erase(port); }
+  void handle_report(PortIndex port, const backhaul::StationReport& report);
+  void remove_port(PortIndex port) {
+    reported_records_.erase(port);
+    station_addresses_.erase(port);
+  }
+  /// The address at which the other ground nodes dial this one. Unlike `advertise`, it makes no station dial.
+  void set_peer_address(const std::string& address) { peer_address_ = address; }
+  [[nodiscard]] const std::string& get_peer_address() const { return peer_address_; }
   /// Adds the records of this ground node and of those that it has a session with.
   void write_records(backhaul::GroundReport& report) const;
   /// Adds a ground node that the catalog lists.
@@ -45,6 +52,8 @@ class GroundDirectory {
   BackhaulSettings settings_;
   const PortSet& ports_;
   std::map<PortIndex, std::map<NodeId, Record>> reported_records_;
+  std::map<PortIndex, std::map<NodeId, std::string>> station_addresses_;
+  std::string peer_address_;
   std::map<NodeId, Record> records_;                   ///< Also those that no neighbor lists any more.
   std::map<std::string, TimePoint> dial_start_times_;  ///< By address, while a neighbor lists it and it has no session.
   TimePoint list_time_;

@@ -48,6 +48,7 @@ void GroundPeers::handle_report(PortIndex port, const backhaul::GroundReport& re
 }
 
 void GroundPeers::handle_report(PortIndex port, const backhaul::StationReport& report) {
+  directory_.handle_report(port, report);
   stations_[port] = {{report.detected_terminals().begin(), report.detected_terminals().end()},
                      {report.bypassed_nodes().begin(), report.bypassed_nodes().end()}};
   update_demotions();
@@ -159,6 +160,7 @@ void GroundPeers::report_state(GroundState state, TimePoint now) {
         get_queue_time(peer.queue, now) > kMaxDetourQueueTime)
       station_report.add_congested_peers(peer.id);
   }
+  station_report.set_peer_address(directory_.get_peer_address());
   station_report.set_has_no_store(!state.has_usable_store);
 
   const Bytes encoded_for_peer = encode_protobuf(peer_message);

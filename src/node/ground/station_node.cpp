@@ -188,6 +188,7 @@ bool StationNode::handle_backhaul_message(PortIndex port, ByteView message, Time
     const backhaul::GroundReport& report = parsed->ground_report();
     Backhaul& backhaul = backhauls_.at(port);
     directory_.handle_report(port, report);
+    if (!report.peer_address().empty()) reporter_.set_peer_address(port, report.peer_address());
     backhaul.is_leaving = report.is_leaving();
     backhaul.is_store_bound = report.is_store_bound();
     backhaul.peers.clear();

@@ -21,6 +21,11 @@ void StationReporter::poll(TimePoint now) {
     if (selector_.is_selectable(port) && !status.is_silent) ++selected_count;
     if (selector_.is_slow(port)) report.add_bypassed_nodes(status.peer->id);
   }
+  for (const auto& [port, address] : peer_addresses_) {
+    backhaul::GroundRecord& record = *report.add_peer_addresses();
+    record.set_id(ports_.get_status(port).peer->id);
+    record.set_address(address);
+  }
   ground_node_count_ = std::max<std::size_t>(1, selected_count);
   const Bytes encoded = encode_protobuf(message);
   for (PortIndex port = 0; port < ports_.size(); ++port) {

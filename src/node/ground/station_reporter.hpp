@@ -1,6 +1,8 @@
-// Keeps a station's ground nodes informed of the terminals that it detects and the nodes that it bypasses.
+// Keeps a station's ground nodes informed of each other, of the terminals that it detects and of its bypasses.
 #pragma once
 
+#include <map>
+#include <string>
 #include <vector>
 
 #include "mesh/forwarding/ground_selector.hpp"
@@ -15,7 +17,11 @@ class StationReporter {
 
   void add_port() { sent_reports_.emplace_back(); }
   /// Call it when a session starts or ends. Calls no link.
-  void handle_session_change(PortIndex port) { sent_reports_[port].clear(); }
+  void handle_session_change(PortIndex port) {
+    sent_reports_[port].clear();
+    peer_addresses_.erase(port);
+  }
+  void set_peer_address(PortIndex port, std::string address) { peer_addresses_[port] = std::move(address); }
   /// Makes the next poll() report without a delay.
   void request_report() { next_report_time_ = TimePoint::min(); }
   /// Sends the report to each ground node that lacks it. Needs no timer, because keepalives poll the node.
@@ -29,6 +35,7 @@ class StationReporter {
   PortSet& ports_;
   const GroundSelector& selector_;
   std::vector<Bytes> sent_reports_;  ///< By port.
+  std::map<PortIndex, std::string> peer_addresses_;
   std::size_t ground_node_count_ = 1;
   TimePoint next_report_time_;
 };
