@@ -31,24 +31,39 @@ class CommandTrial {
     for (NodeId id = fleet_.ground_id; id < fleet_.processes.size(); ++id) fleet_.processes[id]->reaches_store = true;
     set_contact(true);
     run_consumer(60s, /*may_crash=*/false);
+    // A lost upload occupies its file's name until the satellite's timeouts have reached their maximum.
+    for (int count = 0; is_catalog_restored_ && count < 15 && has_unfinished_command(); ++count)
+      run_consumer(60s, /*may_crash=*/false);
     for (NodeId id = fleet_.ground_id; id < fleet_.processes.size(); ++id) check_states(*fleet_.processes[id]->queue);
-    if (!get_satellite_files().list_directory(kUploadDirectory).value().empty())
-      add_violation("a partial file remains");
+    // The satellite keeps the partial file of a lost command, which it takes for an interrupted one.
+    if (has_partial_file() && !is_catalog_restored_) add_violation("a partial file remains");
   }
 
  private:
   struct Version {
     std::optional<std::uint64_t> confirmed_id;
     bool may_be_withdrawn = false;
+    bool may_have_been_sent = false;
+    bool is_withdrawn = false;  // Before it could be sent.
+    bool may_be_lost = false;   // A restored catalog lacks it.
     bool is_taken = false;
   };
 
   FileSystem& get_satellite_files() { return *fleet_.mesh.nodes[kSatellite].file_system; }
+  bool has_partial_file() { return !get_satellite_files().list_directory(kUploadDirectory).value().empty(); }
+  bool has_unfinished_command() {
+    return std::ranges::any_of(versions_, [&](const Version& version) {
+      const Result<CommandRecord> record = fleet_.get_ground().queue->get_command(version.confirmed_id.value_or(0));
+      return record && !is_final(record->state);
+    });
+  }
   void add_violation(const std::string& message) {
     result_.violations.push_back({.promise = Promise::Drain, .message = "commands: " + message});
   }
 
   void set_contact(bool has_contact) {
+    has_contact_ = has_contact;
+    for (Version& version : versions_) version.may_have_been_sent |= has_contact;
     fleet_.mesh.disconnect_nodes(kSatellite, kStation);
     if (has_contact) fleet_.mesh.connect_nodes(kSatellite, kStation, /*rate_mbps=*/100);
     fleet_.update_routes();
@@ -61,13 +76,13 @@ class CommandTrial {
     command.set_issue_time_ms(command.issue_time_ms() - random_.draw_below(48h / 1ms));  // The operator's clock steps.
     command.set_expiry_time_ms(command.issue_time_ms() + 168h / 1ms);
     const Result<std::uint64_t> id = fleet_.submit_ordered_command(command);
-    Version& version = versions_.emplace_back();
+    Version& version = versions_.emplace_back(Version{.may_have_been_sent = has_contact_});
     if (id && fleet_.get_ground().queue->get_command(*id).value().is_confirmed()) version.confirmed_id = *id;
     result_.counts["confirmed_command"] += version.confirmed_id.has_value();
   }
 
   void inject_fault() {
-    switch (random_.draw_below(8)) {
+    switch (random_.draw_below(may_restore_catalog_ ? 10 : 8)) {
       case 0:
         ++result_.counts["replaced_command_node"];
         return fleet_.restart_node(fleet_.selected_ground_id,
@@ -86,18 +101,35 @@ class CommandTrial {
         return;
       case 5:
         return withdraw_version(versions_.back());
+      case 8:
+        backup_ = {fleet_.catalog.take_snapshot(), versions_.size()};
+        return;
+      case 9:
+        return restore_catalog();
       default:
         return set_contact(random_.draw_below(3) > 0);
     }
   }
 
+  /// Without a backup, the catalog is lost.
+  void restore_catalog() {
+    ++result_.counts[backup_.version_count == 0 ? "command_catalog_lost" : "command_catalog_restored"];
+    fleet_.catalog.restore_snapshot(backup_.disk.take_snapshot());
+    fleet_.recover_catalog();
+    is_catalog_restored_ = true;
+    for (Version& version : std::span(versions_).subspan(backup_.version_count)) version.may_be_lost = true;
+  }
+
   void withdraw_version(Version& version) {
-    if (!version.confirmed_id || !fleet_.synchronize_log()) return;
+    if (!version.confirmed_id || version.may_be_lost || !fleet_.synchronize_log()) return;
     version.may_be_withdrawn = true;
     const Result<> result =
         fleet_.await_request([&, id = *version.confirmed_id](CommandQueue& queue, const auto& finish) {
           queue.withdraw_command(id, finish, fleet_.mesh.now);
         });
+    // As the API does.
+    const FileKey event = get_event_key(get_event_name(kWithdrawalEvent, *version.confirmed_id));
+    version.is_withdrawn |= result && fleet_.store->cancel_file({event}) && !version.may_have_been_sent;
     result_.counts["withdrawn_command"] += result.has_value();
     if (!ignore_error(ErrorCode::Conflict, result)) add_violation("a withdrawal failed: " + result.error().message);
   }
@@ -123,20 +155,33 @@ class CommandTrial {
 
   void check_states(const CommandQueue& queue) {
     for (const Version& version : versions_) {
-      if (!version.confirmed_id) continue;
+      if (version.is_withdrawn && version.is_taken) add_violation("a withdrawn command has taken effect");
+      if (!version.confirmed_id || version.may_be_lost) continue;
       const Result<CommandRecord> record = queue.get_command(*version.confirmed_id);
       const CommandState expected = version.is_taken ? CommandState::Succeeded : CommandState::Withdrawn;
       if (record && record->state == expected && (version.is_taken || version.may_be_withdrawn)) continue;
-      add_violation(fmt::format("confirmed command {:016x} is {}, and has {}taken effect", *version.confirmed_id,
-                                record ? to_string(record->state) : "lost", version.is_taken ? "" : "not "));
+      // A lost command may have used its sequence number. The failure tells the operator to issue it again.
+      if (is_catalog_restored_ && record && record->state == CommandState::Failed && !version.is_taken) continue;
+      add_violation(fmt::format("confirmed command {:016x} is {}, and has {}taken effect{}", *version.confirmed_id,
+                                record ? to_string(record->state) : "lost", version.is_taken ? "" : "not ",
+                                record ? ": " + record->outcome.text() : ""));
     }
   }
 
+  struct Backup {
+    SimulatedDisk disk{0};
+    std::size_t version_count = 0;
+  };
+
   Random random_;
+  const bool may_restore_catalog_ = random_.draw_below(3) == 0;
+  Backup backup_;
   TrialResult& result_;
   OperatedFleet fleet_{1, 1, kGroundCount};
   std::vector<Version> versions_;
   std::size_t newest_index_ = 0;
+  bool has_contact_ = false;
+  bool is_catalog_restored_ = false;
 };
 
 }  // namespace
