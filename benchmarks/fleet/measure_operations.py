@@ -80,7 +80,7 @@ def main() -> None:
     os.environ["CROSSFLOW_SOCKET"] = str(options.output / "nodes/ground-0/api.sock")
     os.environ["CROSSFLOW_KEYS"] = str(options.keys or options.output / "nodes/.keys")
     os.environ["CROSSFLOW_STORE"] = str(store)
-    wait_until(lambda: any(store.glob(".crossflow/log/*")), timeout_s=600, interval_s=1)
+    wait_until(lambda: any(store.glob("[!.]*/*")), timeout_s=600, interval_s=1)
     time.sleep(options.delay)
     measurements, generator = Measurements(), random.Random(1)
     deadline = time.monotonic() + options.duration

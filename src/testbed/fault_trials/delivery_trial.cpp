@@ -50,6 +50,7 @@ class DeliveryTrial {
     const int outage_end_step = step_ + (draw_fault("long_tenant_outage", 0.3) ? 3 : 0);
     for (; step_ < outage_end_step + kRecoveryStepCount; ++step_) {
       is_tenant_down_ = step_ < outage_end_step;
+      now_ += std::chrono::days(100);
       wall_time_ += std::chrono::days(100);
       release_files(/*node=*/0, unacknowledged_files_.size());
       log_result("the reader", read_log());
@@ -87,6 +88,7 @@ class DeliveryTrial {
   }
 
   void run_faulty_step() {
+    now_ += 1min;
     wall_time_ += 1s;
     if (draw_fault("clock_step", 0.1)) wall_time_ += random_.draw_element<Duration>({-200h, -1h, -5s, 1h, 200h});
     const NodeId node = random_.draw_below(std::size(grounds_));
@@ -248,7 +250,7 @@ class DeliveryTrial {
     if (!delivery_ || !delivery_->scheduler || delivery_->file_system->is_killed()) RETURN_IF_ERROR(start_delivery());
     for (bool has_more = true; has_more;) {
       may_swap_stores_ = true;
-      const Result<bool> result = delivery_->scheduler->run_step(TimePoint(step_ * 1min), wall_time_);
+      const Result<bool> result = delivery_->scheduler->run_step(now_, wall_time_);
       may_swap_stores_ = false;
       ASSIGN_OR_RETURN(has_more, result);
     }
@@ -277,6 +279,7 @@ class DeliveryTrial {
   double fault_probability_ = random_.draw_log_uniform(0.001, 0.03);  // For each operation.
   const Duration content_retention_ = random_.draw_element<Duration>({0s, 1h, 1000h});
   int step_ = 0;
+  TimePoint now_;
   WallTime wall_time_ = kSimulatedWallClock.to_wall_time(to_virtual_time(0));
   bool may_swap_stores_ = false;
   bool is_store_swapped_ = false;

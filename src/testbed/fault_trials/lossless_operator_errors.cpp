@@ -21,7 +21,9 @@ class StagingOperatorError final : public OperatorError {
     for (const std::string_view area : {kStagingArea, kPublicationArea}) {
       const std::string directory =
           fmt::format("{}/{}/{}", get_simulated_store_directory(setup_.store_index), kStoreStateDirectory, area);
-      setup_.kind == OperatorErrorKind::StagingDeleted ? delete_entries(directory) : flip_bits(directory);
+      if (setup_.kind == OperatorErrorKind::StagingDeleted) delete_entries(directory);
+      // A complete upload in kPublicationArea can be a hard link to its release, which no node reads again.
+      if (setup_.kind == OperatorErrorKind::StagingDamaged && area == kStagingArea) flip_bits(directory);
     }
   }
 

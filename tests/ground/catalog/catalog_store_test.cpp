@@ -1,5 +1,6 @@
 // The choice of a store, and what a catalog makes of stores that are wrong, restored or incomplete.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "testbed/fault_trials/file_tree.hpp"
 #include "tests/ground/catalog/catalog_site.hpp"
@@ -245,6 +246,63 @@ TEST_F(RestoredStoreTest, OnlyTheFleetNoticesARestoreTogetherWithTheCatalog) {
   require_value(store->get_guard().adopt_stores(std::nullopt, /*may_create=*/false));
   require_value(make_small_file(3).deliver_file(*store));
   EXPECT_GT(store->get_guard().get_announcement().begin()->first.generation, known.begin()->first.generation);
+}
+
+TEST(CatalogStoreTest, ConcurrentAdoptionsLeaveAUsableStore) {
+  for (int operation_index = 0, remaining_count = -1;; ++operation_index) {
+    SCOPED_TRACE(operation_index);
+    CatalogSite site("d", 1);
+    require_value(make_small_file(1).deliver_file(*site.start_process()));
+    const FileTree backup = read_tree(*site.observer, "store-0");
+    require_value(make_small_file(2).deliver_file(*site.start_process()));
+    replace_directory(site, "store-0", backup);
+    const auto second = site.start_process();
+    const auto adopt_store = [](CatalogStore& store) {
+      return store.get_guard().adopt_stores(std::nullopt, /*may_create=*/false).has_value();
+    };
+    bool is_adopted = false;
+    remaining_count = operation_index;
+    const auto first = site.start_process({[&] {
+      if (remaining_count-- == 0) is_adopted = adopt_store(*second);
+      return true;
+    }});
+    is_adopted = adopt_store(*first) || is_adopted;
+    const int count = std::exchange(remaining_count, -1);
+    EXPECT_TRUE(is_adopted);
+    for (const int number : {3, 4}) {
+      CatalogStore& store = number == 3 ? *first : *second;
+      require_value(store.get_guard().check_catalog());
+      require_value(store.get_guard().check_store(0));
+      require_value(make_small_file(number).deliver_file(store));
+    }
+    if (count >= 0) break;
+  }
+}
+
+TEST(KnownStoresTest, MergeIsBoundedAndIndependentOfOrder) {
+  Random random(1);
+  std::vector<KnownStores> updates;
+  for (std::uint64_t index = 0; index < 200; ++index) {
+    const StoreIdentity identity{.generation = index % 2, .creation_time_ms = 1, .id = index % 2};
+    const HistoryChain chain{static_cast<NodeId>(random.draw_below(2)), random.draw_below(8)};
+    updates.push_back({{identity, {{chain, 1 + random.draw_below(100)}}}});
+  }
+  KnownStores expected;
+  for (const KnownStores& update : updates) merge_known_stores(expected, update);
+  ASSERT_EQ(expected.size(), 1U);
+  EXPECT_EQ(expected.begin()->second.size(), 2 * kMaxChainCountPerNode);
+  std::ranges::shuffle(updates, random);
+  KnownStores known;
+  for (const KnownStores& update : updates) merge_known_stores(known, update);
+  EXPECT_EQ(known, expected);
+  for (const KnownStores& update : updates) EXPECT_FALSE(merge_known_stores(known, update));
+}
+
+// Expected to fail: nothing remembers the release.
+TEST_F(RestoredStoreTest, NeverRepeatsReleaseAfterARestoreOfTheStoreAndAllNodes) {
+  site.catalog.restore_snapshot(std::move(*catalog_backup));
+  const bool is_released_again = lost_file.deliver_file(*site.start_process()).has_value();
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_released_again), "is_released_again");
 }
 
 TEST(CatalogStoreTest, DeletedTombstoneMakesAPublicationUnresolvedInsteadOfRepeatingIt) {

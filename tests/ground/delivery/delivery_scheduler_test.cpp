@@ -3,6 +3,7 @@
 #include <latch>
 #include <nlohmann/json.hpp>
 
+#include "base/naming/product_metadata.hpp"
 #include "tests/support/test_catalog.hpp"
 
 namespace crossflow {
@@ -242,6 +243,30 @@ TEST_P(DeliverySchedulerTest, EmptyMountPointOfStoreSkipsNoRemoval) {
     require_value(run_process(catalog.database));
     EXPECT_EQ(std::filesystem::exists(catalog.get_path("store/acme/scene")), offset < 0s);
   }
+}
+
+TEST_P(DeliverySchedulerTest, ReleaseWithAFutureTimeDelaysNoLaterRemoval) {
+  settings.content_retention = 1h;
+  catalog.add_release(TestCatalog::make_record({tenant, "future"}, kStartTime + 24h), "future");
+  add_file("later", "later");
+  for (const Duration age : {3h, 25h}) {
+    wall_time = kStartTime + age;
+    require_value(run_process(catalog.database));
+    EXPECT_FALSE(std::filesystem::exists(catalog.get_path("store/acme/later")));
+    EXPECT_EQ(std::filesystem::exists(catalog.get_path("store/acme/future")), age < 25h);
+  }
+}
+
+TEST_P(DeliverySchedulerTest, LateReplacementLeavesItsProductComplete) {
+  std::map<std::string, std::string> metadata{{kProductIdKey, "order"}, {kProductFileCountKey, "2"}};
+  for (const char* file_id : {"first", "second"}) add_file(file_id, file_id, metadata);
+  require_value(run_process(catalog.database));
+  metadata[kReplacedIdKey] = "first";
+  add_file("replacement", "first", metadata);
+  wall_time += 250h;
+  require_value(run_process(catalog.database));
+  std::erase_if(events, [](const std::string& event) { return event.starts_with("file."); });
+  EXPECT_THAT(events, ElementsAre("product.completed acme/order"));
 }
 
 TEST_P(DeliverySchedulerTest, ProductTimesOutOnlyAfterItsQueuedMembersWereTried) {

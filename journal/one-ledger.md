@@ -1,0 +1,61 @@
+# One ledger
+
+## Problem
+
+The [catalog](catalog.md) existed beside the ledger of 0.3.0, and was off by default. Two designs meant two halves of every command, and most tests,
+fault trials and planted defects checked the design that was leaving. Commit e2576d3a is the last with the old ledger as the default.
+
+## Decision
+
+The old design was deleted at once, and its tests were ported, not dropped. Keeping it behind a switch was rejected, because every store
+[migrates](../docs/deploy.md#migrate-the-stores), and the released executables serve as the baseline.
+
+With it went the comparison of stores in `transfer/ground`: the states *confirming* and *failed*, and every table by store index. To the receiver the catalog is one
+store that chooses among its locations, so those tables had one entry. Sources still read a deferral's store index, because 0.3.0 ground nodes send it.
+`failed_stores` now counts the stores that fail their check.
+
+## What the ported tests found
+
+I expected the port to be mechanical, since the catalog had passed a model check, its own fault tests and a review. It found these:
+
+| Fault | Found by | Fix |
+| --- | --- | --- |
+| A write between the last check and the rename got a receipt | `WriteDuringTheRenameGivesNoReceipt` | The open file is checked again; a difference makes the publication unresolved |
+| A file that had left a hung store waited for it, in the removal of its abandoned upload | By reading, after `FailedStoreRecoversWhileAnotherHangs` failed. No test shows this one alone | Only a collector removes abandoned uploads |
+| A blocked tenant directory counted as an outage of the store | `BlockedPublicationIsNoFailureOfTheStore` | A conflict is no evidence about health |
+| An interrupted upload kept the space that its repetition needed | `InterruptedUploadLeavesItsSpaceToItsRepetition` | A lack of space abandons the file ID's uploads without a manifest |
+| A removal was recorded although the volume was replaced after its check | The delivery trial, 4 of 300 seeds | The store is checked afterwards too |
+| A release by a hedged call was not counted | `HangOfAllStoresCausesBackpressureInsteadOfRetransmission` | The replaced job reports it |
+| A stray file with a large number in a journal exhausted a recovery's memory | The new fuzz target `store_recovery` | Such a name is ignored |
+
+Two promises are weaker than in 0.3.0. A small file whose tenant's directory is blocked is not staged, so its source repeats it at intervals of 2 s to 15 minutes; a large one is still sent
+once. And a file whose identical copy already occupies its path waits (a known issue).
+
+## Where each C++ test went
+
+| Suite | Now |
+| --- | --- |
+| `DeliveryStoreTest`, `DirectoryStoreTest`, `StoreFormatTest`, `GroupSyncTest`, `EarlyReadBackTest`, `ReleaseRemovalTest`, `TimestampResolutionTest`, `TenantRemovalTest` | Ported. The last covers 4 operations after the rename instead of 12. The first removal test now collects before it looks for leftovers |
+| `StoreFaultTest`, `StoreFaultCheckTest`, the two duplicate writes, `GuardedStoreFaultTest` | `CatalogFaultTest`, `CatalogFaultCheckTest` and `DuplicateSegmentTest` already checked the same |
+| `StagedContentTest`, `CommittedContentTest` | Ported. Damage at every operation now also covers overwrites and `publishing/`. Gone: replacement records, claims of workspaces, proofs in the ledger, a damaged manifest file. `ReleasesMoreFilesThanOneDirectoryHolds` passes |
+| `S3StoreTest` | Ported. Three tests of late ledger writes became two of journal entries. Gone: `DeleteObjects`, and records of hash steps |
+| `GuardedStoreTest` | Wrong, empty, restored and swapped stores: `RestoredStoreTest`, `CatalogStoreTest`, `test_store_identity.py`, `test_catalog_recovery.py` and the operator mistakes of `simulate-faults`. Gone: marks, the history's index, audits. Concurrent adoptions and `KnownStoresTest` are ported |
+| `ReleaseLogTest`, `LogCursorTest`, `UsageIndexTest` | Chains, gaps and heads are gone. Cursors, start times and totals: `ReleaseQueryTest` and the delivery trial |
+| `DeliveryLoopTest`, `ProductLocationTest` | Purges, cursors and record expiry are gone. Crashes, two processes, retries, retention and products: `DeliverySchedulerTest` and the delivery trial. A late replacement and a future release time are ported. Only the system tests remove from a full store |
+| `EntitlementsTest` | The groups' tests moved to `queries`. The writer: `EntitlementsAddUpOverProcessesAndRegionsButNotOverWitnesses`. Gone: older nodes, and the delay of 10 s |
+| `RecordCompactionTest`, `RecordPackTest`, `RecordMaintenanceTest`, `LineSorterTest`, `ReadBackIntervalTest`, `LogRestoreTest`, `Format1ContentTest` | Their subject is gone, or belongs to the migration. A restore of commands: `CommandThatARestoreHasLostFailsAndBlocksNoLaterOne` |
+| `FailedStoreTest`, `StoreIsolationTest` | No file belongs to a store any more, so all files must finish while one fails. Gone: three tests of deferred files of a failed store. `FailedStoreRecoversWhileAnotherHangs` has only small files, because this network cannot suspend a call; `StalledStoreTest` has large ones |
+| `SlowStoreTest` | Ported. Free space steers a file to the slow store, and a trigger keeps it there. Without that trigger it moved, found no space, and came back, which sent 6.8 of 25 MB again |
+| `BlockedTenantTest`, `RepeatedIdTest`, `StagingDamageTest`, `StoreHealthTest`, `StoreClosureTest` | Ported. A file ID whose publication never began is now free for another segment size, where it was a conflict |
+
+## The fault trials
+
+Every trial runs the catalog's code on SQLite. The delivery trial runs `DeliveryScheduler` against a tenant that behaves as a bucket or as a directory. My first tenant
+was neither, and leaked staged copies in 6 of 3,000 seeds that no real destination leaks. Deletions of staged files now also hit `publishing/`. I let bit flips hit it too, but seed 4002687 then damaged a
+release through its upload's hard link, which is outside the promise, so flips stay in `staging/` as before.
+
+A third of the delivery and command trials also restore or lose the catalog. After that, the delivery trial still requires one release for each file, a receipt, a listing and an event,
+with `--again` by the operator; it allows repeated copies and events, and checks neither retention nor products. The command trial still requires that no command runs twice or out of order, and that one withdrawn
+before any contact never runs. It showed three costs of a restore, which it allows: a later command can fail as superseded, a lost upload blocks its file's name for minutes, and its partial file stays.
+
+@RESULTS@
