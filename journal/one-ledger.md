@@ -58,4 +58,4 @@ A third of the delivery and command trials also restore or lose the catalog. Aft
 with `--again` by the operator; it allows repeated copies and events, and checks neither retention nor products. The command trial still requires that no command runs twice or out of order, and that one withdrawn
 before any contact never runs. It showed three costs of a restore, which it allows: a later command can fail as superseded, a lost upload blocks its file's name for minutes, and its partial file stays.
 
-@RESULTS@
+
