@@ -459,6 +459,7 @@ paths:
                         latency_max_s: { type: number }
                         backlogged_s: { type: number }
                         backlogged_rate_mbps: { type: number }
+                        late_file_count: { type: integer }
         default: { $ref: "#/components/responses/Error" }
   /v1/usage:
     get:
@@ -676,6 +677,7 @@ components:
         satellite: { type: string }
         accept_time: { type: string, format: date-time }
         release_time: { type: string, format: date-time }
+        deadline: { type: string, format: date-time, description: Not covered by the receipt. }
         receipt: { type: object, properties: { signature: { type: string }, certificate: { type: string } } }
         attempt: { type: string }
         path: { type: string }
@@ -762,6 +764,8 @@ components:
         sent_bytes: { type: integer }
         confirmed_bytes: { type: integer }
         accepted_time: { type: string, format: date-time }
+        deadline: { type: [string, "null"], format: date-time }
+        is_late: { type: boolean, description: The deadline passed before the release. A list judges by the receipt. }
         failure_reason: { type: [string, "null"] }
     Command:
       type: object

@@ -41,6 +41,8 @@ std::string format_details(const Json& transfer) {
       {"size", fmt::format("{} ({} sent, {} confirmed)", format_bytes(transfer.at("size_bytes")),
                            format_bytes(transfer.at("sent_bytes")), format_bytes(transfer.at("confirmed_bytes")))});
   rows.push_back({"accepted", transfer.value("accepted_time", "")});
+  if (const Json deadline = transfer.value("deadline", Json()); deadline.is_string())
+    rows.push_back({"deadline", deadline.get<std::string>() + (transfer.value("is_late", false) ? ", missed" : "")});
   return heading + format_text_table(rows, "  ");
 }
 

@@ -197,6 +197,11 @@ void add_transfer(JsonWriter& json, const NodeTelemetry& node, const telemetry::
   json.add_number("sent_bytes", entry.sent_bytes());
   json.add_number("confirmed_bytes", entry.confirmed_bytes());
   json.add_text("accepted_time", format_unix_time(std::uint64_t{1000} * entry.accepted_time_s()));
+  json.add_text_or_null("deadline", entry.has_deadline_ms() ? format_unix_time(entry.deadline_ms()) : "");
+  const Result<TransferState> state = parse_transfer_state(entry.state());
+  const bool is_overdue = state && !is_final(*state) && entry.has_deadline_ms() &&
+                          std::cmp_less(entry.deadline_ms(), WallTime::clock::now().time_since_epoch() / 1ms);
+  json.add_bool("is_late", entry.is_late() || is_overdue);
   json.add_text_or_null("failure_reason", entry.failure_reason());
 }
 

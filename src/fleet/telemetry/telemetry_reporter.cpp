@@ -47,6 +47,9 @@ void add_transfers(std::span<const TransferReport> reports, std::size_t max_byte
     entry.set_sent_bytes(status.sent_bytes);
     entry.set_confirmed_bytes(status.confirmed_bytes);
     entry.set_accepted_time_s(static_cast<std::uint32_t>(status.accepted_time.time_since_epoch() / 1s));
+    if (status.deadline) entry.set_deadline_ms(status.deadline->time_since_epoch() / 1ms);
+    entry.set_is_late(status.state == TransferState::Acknowledged && status.deadline &&
+                      status.finished_time > status.deadline);
     entry.set_failure_reason(status.failure_reason.substr(0, kMaxTextBytes));
     size += entry.ByteSizeLong();
   }

@@ -49,6 +49,7 @@ Result<FileRow> parse_columns(const SqlRow& row) {
                                                             .release_time = parse_stored_time(row[11].get_integer()),
                                                             .signature = row[13].get_bytes(),
                                                             .certificate = row[14].get_bytes()});
+  release.deadline = parse_stored_deadline(row[16].get_integer());
   ASSIGN_OR_RETURN(release.sha256, to_digest(row[8].get_bytes()));
   ASSIGN_OR_RETURN(release.metadata, parse_metadata(row[12].get_text()));
   RETURN_IF_ERROR(validate_record(record));
@@ -89,7 +90,7 @@ std::size_t FileInsertions::add_file(const LedgerRecord& record, FileOutcome out
   static const ReleaseInfo kCancellation;
   static const std::string kInsertion =
       "INSERT INTO files SELECT (SELECT COALESCE(MAX(file_number), 0) + 1 FROM files), $3, $4, $5, $6, $7, $8, $9, $10,"
-      " $1, $2, $11, $12, $13, $14, $15, $16, $17, $18, $19 WHERE $20 = 0 OR EXISTS (SELECT 1 FROM claims"
+      " $1, $2, $11, $12, $13, $14, $15, $16, $17, $18, $19, $20 WHERE $21 = 0 OR EXISTS (SELECT 1 FROM claims"
       " WHERE tenant = $1 AND file_id = $2 AND claim_number = $4 AND state <> 'revoked') ON CONFLICT DO NOTHING";
   const ReleaseInfo& release = record.release ? *record.release : kCancellation;
   const auto [certificate, is_new] = certificate_ids_.try_emplace(release.certificate);
@@ -118,6 +119,7 @@ std::size_t FileInsertions::add_file(const LedgerRecord& record, FileOutcome out
                           record.key.manifest_hash,
                           release.sha256,
                           release.signature,
+                          release.deadline ? encode_stored_time(*release.deadline) : -1,
                           needs_claim}});
   return statements_.size() - 1;
 }

@@ -12,8 +12,8 @@ inline constexpr std::string_view kFileColumns =
     " files.size, files.sha256, files.satellite, files.accept_time, files.release_time, files.metadata,"
     " files.signature, certificates.certificate,"
     " files.entry_number <> 0 AND (files.store_id IN (SELECT store_id FROM stores WHERE stores.state = 'lost')"
-    " OR EXISTS (SELECT 1 FROM missing_files WHERE missing_files.file_number = files.file_number))";
-inline constexpr std::size_t kFileColumnCount = 16;
+    " OR EXISTS (SELECT 1 FROM missing_files WHERE missing_files.file_number = files.file_number)), files.deadline";
+inline constexpr std::size_t kFileColumnCount = 17;
 inline constexpr std::string_view kFileTables =
     "files LEFT JOIN certificates ON certificates.certificate_id = files.certificate_id";
 
@@ -21,6 +21,9 @@ inline std::int64_t encode_stored_time(WallTime time) {
   return std::chrono::floor<std::chrono::microseconds>(time.time_since_epoch()).count();
 }
 inline WallTime parse_stored_time(std::int64_t count) { return WallTime(std::chrono::microseconds(count)); }
+inline std::optional<WallTime> parse_stored_deadline(std::int64_t count) {
+  return count < 0 ? std::nullopt : std::optional(parse_stored_time(count));
+}
 
 enum class FileOutcome : std::uint8_t {
   Release,

@@ -32,6 +32,7 @@ void encode_proposal(const Proposal& proposal, journal::Entry& entry) {
   release.set_satellite(record.release->satellite);
   release.set_accept_time(encode_stored_time(record.release->accept_time));
   release.set_release_time(encode_stored_time(record.release->release_time));
+  if (record.release->deadline) release.set_deadline(encode_stored_time(*record.release->deadline));
   release.mutable_metadata()->insert(record.release->metadata.begin(), record.release->metadata.end());
   release.set_signature(std::string(as_string_view(record.release->signature)));
   const std::string_view certificate = as_string_view(record.release->certificate);
@@ -73,6 +74,7 @@ Result<Proposal> parse_proposal(const journal::Proposal& input, const journal::E
         .metadata = {release.metadata().begin(), release.metadata().end()},
         .signature = to_bytes(as_byte_view(release.signature())),
         .certificate = to_bytes(as_byte_view(entry.certificates(static_cast<int>(release.certificate_index()))))};
+    if (release.has_deadline()) record.release->deadline = parse_stored_time(release.deadline());
     ASSIGN_OR_RETURN(record.release->sha256, to_digest(as_byte_view(release.sha256())));
     RETURN_IF_ERROR(validate_file_id(record.attempt_id));
   }

@@ -47,9 +47,7 @@ class ExportedLogSource final : public ReleaseSource {
   Result<std::string> read_usage(const std::optional<std::string>& /*tenant*/, Period period) override {
     std::vector<UsageSample> samples;
     RETURN_IF_ERROR(visit_releases({.period = period}, [&](std::int64_t sequence, const ReleaseInfo& release) {
-      samples.push_back(make_usage_sample(sequence, to_unix_microseconds(release.accept_time),
-                                          to_unix_microseconds(release.release_time),
-                                          static_cast<std::int64_t>(release.size)));
+      samples.push_back(make_usage_sample(sequence, release));
     }));
     UsageReport report;
     if (!samples.empty()) report.tenants.push_back({tenant_, compute_totals(samples)});

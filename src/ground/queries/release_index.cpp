@@ -63,8 +63,7 @@ Result<> index_batch(Database& database, const CatalogReader& catalog, const std
     for (const std::int64_t term :
          list_filter_terms(tenant, {.satellite = release.satellite, .metadata = release.metadata}))
       postings.push_back({term, time, sequence});
-    samples.push_back(make_usage_sample(sequence, to_unix_microseconds(release.accept_time), time,
-                                        static_cast<std::int64_t>(release.size)));
+    samples.push_back(make_usage_sample(sequence, release));
   }
   // The batch fails if another process has indexed these releases, or if a restore has renumbered them.
   Statements updates{make_assertion(fmt::format("{} = $2 AND (SELECT epoch FROM catalog_state) = $3 AND {} >= $4",
@@ -91,9 +90,10 @@ std::vector<std::int64_t> list_filter_terms(const std::string& tenant, const Rel
   return terms;
 }
 
-UsageSample make_usage_sample(std::int64_t sequence, std::int64_t accept_time, std::int64_t release_time,
-                              std::int64_t size) {
-  return {std::min(std::max<std::int64_t>(accept_time, 0), release_time), release_time, sequence, size};
+UsageSample make_usage_sample(std::int64_t sequence, const ReleaseInfo& release) {
+  return {to_unix_microseconds(std::min(std::max(release.accept_time, WallTime()), release.release_time)),
+          to_unix_microseconds(release.release_time), sequence, static_cast<std::int64_t>(release.size),
+          release.is_late()};
 }
 
 Result<bool> update_release_indexes(Database& database, StoreSet& stores, std::size_t min_count) {

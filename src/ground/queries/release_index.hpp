@@ -16,8 +16,8 @@ inline constexpr std::int64_t kUsagePeriodLengths[] = {24h / 1us, 1h / 1us};
 /// A term is a hash of the tenant and of one attribute, so a query must compare the attribute too. Returns those that
 /// each match of `filter` has.
 std::vector<std::int64_t> list_filter_terms(const std::string& tenant, const ReleaseFilter& filter);
-UsageSample make_usage_sample(std::int64_t sequence, std::int64_t accept_time, std::int64_t release_time,
-                              std::int64_t size);
+/// Reads only the size and the times of `release`.
+UsageSample make_usage_sample(std::int64_t sequence, const ReleaseInfo& release);
 
 /// Adds one batch to the indexes of each tenant that has at least `min_count` further releases. Returns whether any
 /// had. Several processes may call it at once.

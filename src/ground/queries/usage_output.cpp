@@ -10,7 +10,7 @@ namespace {
 
 using Json = nlohmann::ordered_json;
 
-constexpr std::string_view kRowFormat = "{:<12}  {:>9}  {:>9}  {:>11}  {:>11}  {:>11}  {:>11}  {:>15}  {:>9}\n";
+constexpr std::string_view kRowFormat = "{:<12}  {:>9}  {:>9}  {:>11}  {:>11}  {:>11}  {:>11}  {:>15}  {:>9}  {:>7}\n";
 
 std::string format_row(const Json& usage) {
   const auto format_seconds = [&](const char* name) { return fmt::format("{:.2f} s", usage.at(name).get<double>()); };
@@ -21,7 +21,7 @@ std::string format_row(const Json& usage) {
                      format_size("size_bytes"), format_seconds("latency_p50_s"), format_seconds("latency_p99_s"),
                      format_seconds("latency_max_s"), format_seconds("backlogged_s"),
                      fmt::format("{:.3f} Mbit/s", usage.at("backlogged_rate_mbps").get<double>()),
-                     format_size("entitled_bytes"));
+                     format_size("entitled_bytes"), usage.at("late_file_count").get<std::uint64_t>());
 }
 
 }  // namespace
@@ -37,7 +37,8 @@ std::string encode_usage_response(const UsageReport& report) {
                            {"latency_p99_s", get_latency_seconds(usage.totals, 99)},
                            {"latency_max_s", get_latency_seconds(usage.totals, 100)},
                            {"backlogged_s", get_backlogged_seconds(usage.totals)},
-                           {"backlogged_rate_mbps", get_backlogged_rate_mbps(usage.totals)}});
+                           {"backlogged_rate_mbps", get_backlogged_rate_mbps(usage.totals)},
+                           {"late_file_count", usage.totals.late_file_count()}});
   }
   return dump_json(Json{{"tenants", tenants}}) + "\n";
 }
@@ -46,7 +47,7 @@ Result<> print_usage(const std::string& response, const ReleaseOptions& options)
   const Json tenants = Json::parse(response).at("tenants");
   if (!options.is_json)
     fmt::print(kRowFormat, "TENANT", "FILES", "SIZE", "LATENCY P50", "P99", "MAX", "BACKLOGGED", "BACKLOGGED RATE",
-               "ENTITLED");
+               "ENTITLED", "LATE");
   for (const Json& usage : tenants) fmt::print("{}", options.is_json ? dump_json(usage) + "\n" : format_row(usage));
   if (options.tenant && (tenants.empty() || tenants[0].at("file_count") == 0))
     fmt::print(stderr, "crossflow: note: tenant {} has no release in this period\n", *options.tenant);

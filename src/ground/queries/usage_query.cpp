@@ -40,15 +40,18 @@ void plan_range(const std::string& tenant, TimeRange range, std::size_t level,
 Result<std::optional<SqlRow>> add_release_totals(const CatalogReader& catalog, std::string_view condition,
                                                  std::vector<SqlValue> parameters, std::vector<usage::Totals>& parts) {
   const std::string query = fmt::format(
-      "SELECT sequence, accept_time, releases.release_time, releases.size, outcome FROM releases"
+      "SELECT sequence, accept_time, releases.release_time, releases.size, outcome, deadline FROM releases"
       " JOIN files ON files.file_number = releases.file_number WHERE releases.tenant = $1 AND {}",
       condition);
   ASSIGN_OR_RETURN(const auto rows, catalog.read_rows({query, std::move(parameters)}));
   std::vector<UsageSample> samples;
   for (const SqlRow& row : rows) {
-    if (row[4] == "release")
-      samples.push_back(
-          make_usage_sample(row[0].get_integer(), row[1].get_integer(), row[2].get_integer(), row[3].get_integer()));
+    if (row[4] != "release") continue;
+    samples.push_back(
+        make_usage_sample(row[0].get_integer(), {.size = row[3].get_unsigned(),
+                                                 .accept_time = parse_stored_time(row[1].get_integer()),
+                                                 .release_time = parse_stored_time(row[2].get_integer()),
+                                                 .deadline = parse_stored_deadline(row[5].get_integer())}));
   }
   parts.push_back(compute_totals(samples));
   return rows.size() == kPageRowCount ? std::optional(rows.back()) : std::nullopt;

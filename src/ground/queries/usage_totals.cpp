@@ -58,6 +58,7 @@ usage::Totals compute_totals(std::vector<UsageSample>& samples) {
   BacklogPeriods backlogs;
   for (const UsageSample& sample : samples) {
     totals.set_size_bytes(totals.size_bytes() + sample.size);
+    totals.set_late_file_count(totals.late_file_count() + (sample.is_late ? 1 : 0));
     histogram.add_files(sample.release_time - sample.accept_time, /*file_count=*/1);
     backlogs.add_period(sample.accept_time, sample.release_time);
   }
@@ -73,6 +74,7 @@ usage::Totals combine_totals(std::span<const usage::Totals> periods) {
   for (const usage::Totals& totals : periods) {
     sum.set_file_count(sum.file_count() + totals.file_count());
     sum.set_size_bytes(sum.size_bytes() + totals.size_bytes());
+    sum.set_late_file_count(sum.late_file_count() + totals.late_file_count());
     for (int index = 0; index < totals.latencies_size(); ++index)
       histogram.add_files(totals.latencies(index), totals.latency_counts(index));
     std::int64_t end_time = 0;

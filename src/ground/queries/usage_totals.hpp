@@ -14,6 +14,7 @@ struct UsageSample {
   std::int64_t release_time = 0;
   std::int64_t file_id_hash = 0;  ///< Any value that differs between releases.
   std::int64_t size = 0;
+  bool is_late = false;
 
   auto operator<=>(const UsageSample&) const = default;
 };

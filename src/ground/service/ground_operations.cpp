@@ -203,7 +203,9 @@ struct GroundOperations::State {
       }));
       // A satellite in contact knows more, such as a conflict with the ledger's file, and has the receipt at once.
       const auto is_current = [&](const NodeTelemetry& node) {
-        return matches.time - node.details_time <= kMaxStatusAge;
+        // Only the ledger knows whether the release was as late as its receipt.
+        return matches.time - node.details_time <= kMaxStatusAge &&
+               std::ranges::none_of(node.details->transfers(), &telemetry::TransferEntry::is_late);
       };
       if (std::ranges::any_of(matches.nodes, is_current)) break;
       // A store that has failed the first read must not delay the answer twice.

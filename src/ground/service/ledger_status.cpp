@@ -15,6 +15,8 @@ NodeTelemetry to_telemetry(const LedgerRecord& record, const std::string& node_n
     entry.set_sent_bytes(release->size);
     entry.set_confirmed_bytes(release->size);
     entry.set_accepted_time_s(static_cast<std::uint32_t>(release->accept_time.time_since_epoch() / 1s));
+    if (release->deadline) entry.set_deadline_ms(release->deadline->time_since_epoch() / 1ms);
+    entry.set_is_late(release->is_late());
   }
   entry.clear_wait_reason();
   entry.set_tenant(record.key.file.tenant);

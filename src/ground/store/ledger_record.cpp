@@ -56,6 +56,9 @@ Result<ReleaseInfo> parse_release(const boost::json::value& json) {
   ASSIGN_OR_RETURN(release.sha256, get_hex_field(json, "sha256").and_then(to_digest));
   ASSIGN_OR_RETURN(release.accept_time, parse_timestamp(std::string(get_text_field(json, "accept_time"))));
   ASSIGN_OR_RETURN(release.release_time, parse_timestamp(std::string(get_text_field(json, "release_time"))));
+  if (json.as_object().contains("deadline")) {
+    ASSIGN_OR_RETURN(release.deadline, parse_timestamp(std::string(get_text_field(json, "deadline"))));
+  }
   ASSIGN_OR_RETURN(release.signature, get_hex_field(json.at("receipt"), "signature"));
   ASSIGN_OR_RETURN(release.certificate, get_hex_field(json.at("receipt"), "certificate"));
   return release;
@@ -104,6 +107,7 @@ std::string encode_ledger_record(const LedgerRecord& record) {
   if (record.release) {
     json["attempt"] = record.attempt_id;
     json["path"] = record.path;
+    if (record.release->deadline) json["deadline"] = format_timestamp(*record.release->deadline);
     if (const auto& position = record.log_position)
       json["log"] = fmt::format("{}-{}-{}", position->store_id, get_chain_name(position->chain), position->entry_count);
     json["receipt"] = {{"signature", to_hex(record.release->signature)},

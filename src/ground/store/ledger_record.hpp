@@ -25,7 +25,9 @@ struct ReleaseInfo {
   /// encode_release_statement(), and its certificate.
   Bytes signature;
   Bytes certificate;
+  std::optional<WallTime> deadline;  ///< In microseconds. Not signed, so that older verifiers accept the receipt.
 
+  [[nodiscard]] bool is_late() const { return deadline && release_time > *deadline; }
   bool operator==(const ReleaseInfo&) const = default;
 };
 

@@ -31,6 +31,7 @@ Bytes encode_stream_header(const StreamHeader& header) {
   message.set_epoch(header.epoch);
   message.set_upload_id(header.upload_id);
   if (header.chaining_value) message.set_chaining_value(to_field(*header.chaining_value));
+  if (header.deadline) message.set_deadline_ns(Duration(header.deadline->time_since_epoch()).count());
   Bytes encoded(kLengthFieldBytes + message.ByteSizeLong());
   boost::endian::store_big_u16(encoded.data(), static_cast<std::uint16_t>(encoded.size() - kLengthFieldBytes));
   message.SerializeWithCachedSizesToArray(encoded.data() + kLengthFieldBytes);
@@ -59,6 +60,7 @@ Result<ParsedStreamHeader> parse_stream_header(ByteView stream_start) {
                       .manifest_bytes = message.manifest_bytes(),
                       .epoch = message.epoch(),
                       .upload_id = message.upload_id()};
+  if (message.has_deadline_ns()) header.deadline = WallTime(std::max(Duration(message.deadline_ns()), 0ns));
   RETURN_IF_ERROR(validate_file_key(header.key.file));
   ASSIGN_OR_RETURN(header.key.manifest_hash, to_digest(as_byte_view(message.manifest_hash())));
   ASSIGN_OR_RETURN(header.segment_hash, to_digest(as_byte_view(message.segment_hash())));

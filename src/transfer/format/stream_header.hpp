@@ -27,6 +27,7 @@ struct StreamHeader {
   std::uint64_t upload_id = 0;
   /// The state of the file's SHA-256 before this segment. It is a hint: the commit checks it.
   std::optional<Digest> chaining_value;
+  std::optional<WallTime> deadline;  ///< Only in segment 0, which has no chaining value.
 
   [[nodiscard]] DeliveryKey get_staging_key() const { return make_staging_key(key, upload_id); }
   bool operator==(const StreamHeader&) const = default;

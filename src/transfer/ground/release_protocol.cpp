@@ -240,6 +240,7 @@ Result<ReleaseInfo> ReleaseProtocol::sign_release(const StreamHeader& header, co
                       .release_time = now,
                       .metadata = manifest.metadata,
                       .certificate = to_bytes(credentials_.get_certificate())};
+  if (header.deadline) release.deadline = std::chrono::floor<std::chrono::microseconds>(*header.deadline);
   release.signature = credentials_.sign(SignaturePurpose::Release, encode_release_statement(header.key, release));
   return release;
 }

@@ -360,7 +360,8 @@ OutgoingStream& OutgoingFile::open_stream(std::uint32_t index) {
                       .segment_hash = manifest_.get_segment_hash(index),
                       .epoch = segments_[index].needs_new_epoch ? context_.random() : 0,
                       .upload_id = record_.upload_id,
-                      .chaining_value = manifest_.find_chaining_value(index)};
+                      .chaining_value = manifest_.find_chaining_value(index),
+                      .deadline = index == 0 ? record_.status.deadline : std::nullopt};
   if (index > 0 && header.upload_id != 0) {
     // The stream ID must be the same before and after the acceptance.
     header.key = header.get_staging_key();

@@ -47,6 +47,8 @@ OutgoingStream::OutgoingStream(SendContext& context, BatchQueue& queue, StreamHe
   header.manifest_bytes = static_cast<std::uint32_t>(manifest.size());
   // The longest names leave no room for the hint at the smallest MTU.
   if (header.chaining_value && encode_stream_header(header).size() > symbol_bytes) header.chaining_value.reset();
+  // Without encryption, the same holds for the deadline, which the ground only reports.
+  if (header.deadline && !context.sealer && encode_stream_header(header).size() > symbol_bytes) header.deadline.reset();
   StreamSource source{.segment_index = header.segment_index, .prefix = encode_stream_header(header)};
   if (context.sealer) {
     if (kSyntheticIvBytes + kEnvelopeBytes + source.prefix.size() > header.generation_size * symbol_bytes) {
