@@ -13,6 +13,8 @@ constexpr double kSeparateLossRatio = 8;
 constexpr double kLossMargin = 3;
 /// A separate path returns to the shared controller after this long without loss.
 constexpr Duration kSeparationDuration = 30s;
+/// A path that loses most of a report, and this many packets, while another is policed is behind the same policer.
+constexpr std::uint64_t kMinPolicedLossCount = 4;
 /// A shorter queue is not worth attributing.
 constexpr Duration kMinComparedDelay = 2ms;
 
@@ -36,6 +38,14 @@ void BackhaulGroup::add_report(Path& path, const LossSample& sample, Duration qu
   path.interval_sample += sample;
   path.queueing_delay = queueing_delay;
   path.report_time = now;
+  if (path.policer->get_capacity()) {
+    if (!find_other_policer(path)) active_policer_ = path.policer;
+  } else if (path.policer.use_count() > 1) {
+    path.policer = std::make_shared<PolicerLimit>(*path.policer);
+  }
+  if (sample.lost_count >= kMinPolicedLossCount && sample.get_odds() > 1) {
+    if (std::shared_ptr<PolicerLimit> policer = find_other_policer(path)) path.policer = std::move(policer);
+  }
   if (now < interval_end_) return;
   interval_end_ = now + kInterval;
   std::vector<std::shared_ptr<Path>> paths;
@@ -80,6 +90,11 @@ void BackhaulGroup::compare_losses(const std::vector<std::shared_ptr<Path>>& pat
     }
   }
   if (has_false_window) controller_->remove_window();
+}
+
+std::shared_ptr<PolicerLimit> BackhaulGroup::find_other_policer(const Path& path) const {
+  std::shared_ptr<PolicerLimit> policer = active_policer_.lock();
+  return policer && policer != path.policer && policer->get_capacity() ? policer : nullptr;
 }
 
 Duration BackhaulGroup::get_common_delay(const Path& path, TimePoint start_time) const {

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "mesh/link/congestion_controller.hpp"
+#include "mesh/link/policer_limit.hpp"
 
 namespace crossflow {
 
@@ -15,6 +16,7 @@ class BackhaulGroup {
  public:
   struct Path {
     std::shared_ptr<CongestionController> controller;
+    std::shared_ptr<PolicerLimit> policer;  ///< The paths behind one policer share it while it has a limit.
     LossSample interval_sample;
     LossSample sample;  ///< Of the intervals in which any path had loss, since the last comparison.
     int lossy_interval_count = 0;
@@ -30,6 +32,8 @@ class BackhaulGroup {
   /// May replace the controller of any path.
   void add_report(Path& path, const LossSample& sample, Duration queueing_delay, TimePoint now);
   [[nodiscard]] bool is_shared(const Path& path) const { return path.controller == controller_; }
+  /// Returns a limit that other paths have and `path` lacks, or null. Only traffic shows whether it applies to `path`.
+  [[nodiscard]] std::shared_ptr<PolicerLimit> find_other_policer(const Path& path) const;
   /// Returns the part of the queueing delay of `path` that every report since `start_time` has shown.
   [[nodiscard]] Duration get_common_delay(const Path& path, TimePoint start_time) const;
 
@@ -37,6 +41,7 @@ class BackhaulGroup {
   void compare_losses(const std::vector<std::shared_ptr<Path>>& paths, TimePoint now);
 
   std::shared_ptr<CongestionController> controller_;
+  std::weak_ptr<PolicerLimit> active_policer_;  ///< Of the last path that has reported with a limit.
   std::vector<std::weak_ptr<Path>> paths_;
   TimePoint interval_end_ = TimePoint::min();
 };

@@ -24,6 +24,7 @@ constexpr unsigned kMaxTrainCount = 3;
 /// has a minimum, and is a multiple of the train's link time.
 constexpr std::size_t kRepeatedTrainPackets = 3;
 constexpr Duration kMinTrainInterval = 2s;
+constexpr Duration kPolicerTestInterval = 5s;
 constexpr int kTrainIntervalInLinkTimes = 10;
 /// The capacity estimator needs pairs.
 constexpr std::size_t kMinBurstPackets = 2;
@@ -88,9 +89,9 @@ LinkSession::LinkSession(const LinkSettings& settings, Role role, SessionKeys ke
       capacity_(settings.symbol_format.get_datagram_bytes()),
       group_(keys.peer.role == Role::Ground ? settings.backhaul_group.get() : nullptr),
       path_(group_ != nullptr ? group_->add_path() : std::make_shared<BackhaulGroup::Path>()),
-      policer_(settings.symbol_format.get_datagram_bytes()),
       messages_(settings.port, observer, counters) {
   status_.peer = std::move(keys.peer);
+  path_->policer = std::make_shared<PolicerLimit>(settings.symbol_format.get_datagram_bytes());
   if (group_ == nullptr) {
     path_->controller = std::make_shared<CongestionController>(settings.symbol_format.get_datagram_bytes(),
                                                                settings.poll_interval, is_backhaul_, now);
@@ -278,7 +279,7 @@ void LinkSession::update_congestion(const LossSample& sample, const SentPacket& 
        controlled_delay, capacity_.has_standing_queue(), long_queue_start_, capacity_.get_link_rate(),
        delay_.get_excess_delay()},
       now);
-  policer_.add_sample(sample, get_controller().get_min_rate(), capacity_.get_link_rate(), now);
+  path_->policer->add_sample(sample, get_controller().get_min_rate(), capacity_.get_link_rate(), now);
   if (!is_backhaul_) return;
   // The peer's delay includes the time in its socket. Only data is answered at once.
   const Duration common_delay = get_common_delay(kIdleReportAge);
@@ -300,7 +301,7 @@ void LinkSession::update_black_hole_status() {
 
 void LinkSession::apply_estimates() {
   const double control_fraction = carries_data_ ? kSharedControlFraction : kExclusiveControlFraction;
-  const Rate pacing_rate = policer_.limit_rate(capacity_.get_pacing_rate());
+  const Rate pacing_rate = path_->policer->limit_rate(capacity_.get_pacing_rate());
   pacer_.set_rate(pacing_rate);
   control_pacer_.set_rate(control_fraction * pacing_rate);
   messages_.set_link_rate(capacity_.get_link_rate());
@@ -308,7 +309,7 @@ void LinkSession::apply_estimates() {
                          kMessagePayloadFraction * (1 - capacity_.get_loss());
   const SymbolFormat& format = settings_.symbol_format;
   status_.loss = capacity_.get_loss();
-  const std::optional<Rate> policed_capacity = policer_.get_capacity();
+  const std::optional<Rate> policed_capacity = path_->policer->get_capacity();
   const std::optional<Rate> path_capacity = policed_capacity ? policed_capacity : get_controller().get_capacity();
   const double channel_loss = std::min(status_.loss, path_capacity ? get_controller().get_max_channel_loss() : 1);
   const Rate link_capacity = capacity_.get_link_rate() * (1 - channel_loss);
@@ -476,8 +477,15 @@ std::pair<std::size_t, TimePoint> LinkSession::seal_control_packet(const Control
   return {packet_bytes, departure};
 }
 
+// An idle backhaul would otherwise keep its rate behind a policer that is common to all.
+bool LinkSession::needs_policer_test(TimePoint now) const {
+  return group_ != nullptr && now >= policer_test_time_ + kPolicerTestInterval && !liveness_.has_unanswered_probe() &&
+         group_->find_other_policer(*path_) != nullptr;
+}
+
 bool LinkSession::needs_packet_train(TimePoint now) const {
   if (!carries_data_) return false;
+  if (needs_policer_test(now)) return true;
   // Rounds avoid a link with a low estimate, so its data cannot be relied on to correct it.
   if (capacity_.has_rate_sample()) {
     const Duration train_time =
@@ -495,7 +503,10 @@ bool LinkSession::needs_packet_train(TimePoint now) const {
 void LinkSession::send_packet_train(TimePoint now, DatagramSink& sink) {
   ++train_count_;
   measurement_time_ = now;
-  const std::size_t packet_count = capacity_.has_rate_sample() ? kRepeatedTrainPackets : kInitialWindowPackets;
+  const bool tests_policer = needs_policer_test(now);
+  if (tests_policer) policer_test_time_ = now;
+  const std::size_t packet_count =
+      capacity_.has_rate_sample() && !tests_policer ? kRepeatedTrainPackets : kInitialWindowPackets;
   ControlPacket packet{.handoff_epoch = handoff_epoch_, .features = settings_.features};
   for (std::size_t index = 0; index <= packet_count; ++index) {
     seal_control_packet(packet, now, sink);

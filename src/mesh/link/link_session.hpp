@@ -18,7 +18,6 @@
 #include "mesh/link/packet_opener.hpp"
 #include "mesh/link/path_mtu_monitor.hpp"
 #include "mesh/link/planned_end.hpp"
-#include "mesh/link/policer_limit.hpp"
 #include "mesh/link/session.hpp"
 
 namespace crossflow {
@@ -81,6 +80,7 @@ class LinkSession final : public Session {
   [[nodiscard]] bool has_early_release() const { return (status_.features & kEarlyReleaseFeature) != 0; }
   [[nodiscard]] ProactiveRepair get_proactive_repair() const;
   [[nodiscard]] std::size_t get_sendable_packets(TimePoint now) const;
+  [[nodiscard]] bool needs_policer_test(TimePoint now) const;
   [[nodiscard]] bool must_reset_handoffs() const;
   [[nodiscard]] bool can_send_fragment(TimePoint now) const;
 
@@ -110,11 +110,11 @@ class LinkSession final : public Session {
   BackhaulGroup* group_;  // Null unless the link has joined LinkSettings::backhaul_group.
   std::shared_ptr<BackhaulGroup::Path> path_;
   InFlightLimit in_flight_limit_;
-  PolicerLimit policer_;
   OptionalTime long_queue_start_;
-  bool is_congested_ = false;  // The controller or policer_ allows less than capacity_.
+  bool is_congested_ = false;  // The controller or a policer allows less than capacity_.
   PathMtuMonitor path_mtu_;
   unsigned train_count_ = 0;
+  TimePoint policer_test_time_ = TimePoint::min();
   TimePoint measurement_time_;  // Of the last rate sample or packet train.
   TimePoint padded_probe_time_;
   TimePoint repetition_time_;  // When a probe last repeated the oldest message fragments.

@@ -271,9 +271,21 @@ TEST(SharedBottleneckTest, CommonPolicerBelowTheSmallestWindowSeparatesNoBackhau
   backhauls.other.forward.next_hop = std::ref(backhauls.policer);
   backhauls.send_files(backhauls.other, backhauls.policed, 15s);
   const double rate_ratio = get_capacity_mbps(backhauls.other) / get_capacity_mbps(backhauls.policed);
-  RecordProperty("rate_ratio", std::to_string(rate_ratio));
-  // Expected to fail: the idle link keeps its rate.
-  EXPECT_NONFATAL_FAILURE(EXPECT_GE(rate_ratio, 0.25), "rate_ratio");
+  EXPECT_GE(rate_ratio, 0.25);
+  EXPECT_LE(rate_ratio, 4);
+
+  // The idle link regains most of its rate with the busy one, so it does not look slow.
+  backhauls.policer = make_policer(100_mbps, 250'000);
+  backhauls.send_files(backhauls.other, backhauls.other, 20s);
+  EXPECT_GT(get_capacity_mbps(backhauls.policed), 10);
+}
+
+TEST(SharedBottleneckTest, PolicerOfOnePathBelowTheSmallestWindowLeavesAnIdleBackhaulItsRate) {
+  AlternatingBackhauls backhauls;
+  backhauls.policer = make_policer(0.5_mbps, 25'000);
+  backhauls.send_files(backhauls.policed, backhauls.policed, 25s);
+  EXPECT_LT(get_capacity_mbps(backhauls.policed), 1.5);
+  EXPECT_GT(get_capacity_mbps(backhauls.other), 15);
 }
 
 TEST(SharedBottleneckTest, DeepQueueOnOnePathHoldsLittleDataAndSlowsNoOtherBackhaul) {
