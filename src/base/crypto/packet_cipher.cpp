@@ -23,13 +23,16 @@ namespace {
 
 using Nonce = decltype(PacketKey::iv);
 
-Nonce make_nonce(Nonce iv, std::uint64_t packet_number) {
+/// Inlined, because returning the array in registers would stall each packet on overlapping stores.
+[[gnu::always_inline]] inline Nonce make_nonce(const Nonce& iv, std::uint64_t packet_number) {
   std::uint64_t low_bytes = 0;
-  std::uint8_t* const position = iv.data() + iv.size() - sizeof low_bytes;
-  std::memcpy(&low_bytes, position, sizeof low_bytes);
+  constexpr std::size_t kOffset = sizeof(Nonce) - sizeof low_bytes;
+  std::memcpy(&low_bytes, &iv[kOffset], sizeof low_bytes);
   low_bytes ^= htobe64(packet_number);
-  std::memcpy(position, &low_bytes, sizeof low_bytes);
-  return iv;
+  Nonce nonce;
+  std::memcpy(nonce.data(), iv.data(), kOffset);
+  std::memcpy(&nonce[kOffset], &low_bytes, sizeof low_bytes);
+  return nonce;
 }
 
 /// AES-256-GCM through OpenSSL's provider-cipher(7) interface. The EVP functions call the same code, but add parameter
