@@ -262,7 +262,7 @@ Result<std::shared_ptr<WriterSession>> CatalogGuard::acquire_session(const Catal
   std::unique_lock lock(mutex_);
   const auto nonce = static_cast<std::uint32_t>(random_());
   lock.unlock();
-  auto session = WriterSession::open(transactions_, store, store_index, state.epoch, node_, nonce);
+  auto session = WriterSession::open(transactions_, store, state.stores[store_index], state.epoch, node_, nonce);
   if (!session) {
     slot.has_ended_sessions = true;
     request_check();

@@ -105,7 +105,7 @@ Result<> check_store(Database& database, BlobStore& store, const StoreRow& row, 
       const StatementResults results,
       database.run_read({{"SELECT 1 FROM epochs WHERE epoch = $1 AND nonce = $2", {record->epoch, record->nonce}},
                          {"SELECT node_id, session_id, nonce, last_entry FROM sessions WHERE store_id = $1"
-                          " AND last_entry > 0 ORDER BY update_number DESC LIMIT 2",
+                          " AND last_batch_entry > 0 ORDER BY update_number DESC LIMIT 2",
                           {identity.index}},
                          {"SELECT node_id, session_id, nonce, last_entry FROM sessions WHERE store_id = $1"
                           " AND state <> 'closed' AND state = 'fenced' AND last_entry > 0 ORDER BY session_id LIMIT 2",

@@ -62,8 +62,9 @@ void fail_claimed_offers(std::span<Offer* const> offers, const Error& error, boo
 }  // namespace
 
 Result<std::shared_ptr<WriterSession>> WriterSession::open(TransactionGroup& catalog, BlobStore& store,
-                                                           std::size_t store_index, std::uint64_t epoch, NodeId node,
+                                                           const StoreRow& row, std::uint64_t epoch, NodeId node,
                                                            std::uint32_t nonce) {
+  const std::size_t store_index = row.identity.index;
   ASSIGN_OR_RETURN(const std::string copy_id, store.read_copy_id());
   ASSIGN_OR_RETURN(
       const StatementResults results,
@@ -80,9 +81,16 @@ Result<std::shared_ptr<WriterSession>> WriterSession::open(TransactionGroup& cat
   RETURN_IF_ERROR(store.create_area(get_session_directory(name)));
   RETURN_IF_ERROR(create_entry(store, name, ++session->entry_count_, EntryKind::Batch, {}, {}, copy_id));
   // A recovery writes its epoch record and then lists the sessions, so it seals this one or is noticed here.
-  ASSIGN_OR_RETURN(const std::uint64_t latest_epoch, find_latest_epoch(store));
-  if (latest_epoch != epoch)
-    return make_error(ErrorCode::Conflict, "the store is in epoch {}, expected {}", latest_epoch, epoch);
+  ASSIGN_OR_RETURN(const auto record, read_latest_epoch_record(store));
+  // Another volume can have taken the store's path since its check.
+  if (!record || record->store_index != store_index ||
+      record->stores[store_index].identity.lineage_id != row.identity.lineage_id) {
+    std::ignore = store.remove_record(get_session_directory(name));
+    return make_error(ErrorCode::Conflict, "the store has been replaced");
+  }
+  if (record->epoch != epoch)
+    return make_error(ErrorCode::Conflict, "the store is in epoch {}, expected {}", record->epoch, epoch);
+  RETURN_IF_ERROR(check_entry(store, name, 1));
   return session;
 }
 

@@ -3,6 +3,7 @@
 
 #include <atomic>
 
+#include "ground/catalog/catalog_state.hpp"
 #include "ground/catalog/journal.hpp"
 #include "ground/catalog/transaction_group.hpp"
 
@@ -28,9 +29,8 @@ struct Offer {
 class WriterSession {
  public:
   /// Fails with Conflict unless `epoch` is the recovered and current one of both the catalog and the store.
-  static Result<std::shared_ptr<WriterSession>> open(TransactionGroup& catalog, BlobStore& store,
-                                                     std::size_t store_index, std::uint64_t epoch, NodeId node,
-                                                     std::uint32_t nonce);
+  static Result<std::shared_ptr<WriterSession>> open(TransactionGroup& catalog, BlobStore& store, const StoreRow& row,
+                                                     std::uint64_t epoch, NodeId node, std::uint32_t nonce);
 
   WriterSession(TransactionGroup& catalog, BlobStore& store, std::size_t store_index, SessionName name)
       : catalog_(catalog), store_(store), store_index_(store_index), name_(name) {}

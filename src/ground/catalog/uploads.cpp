@@ -374,13 +374,22 @@ void Uploads::record_store_error(const DeliveryKey& key, std::size_t store_index
   selector_.record_error(store_index);
   if (!selector_.has_alternative(store_index)) return;
   const std::optional<UploadRow> row = read_upload(key).value_or(std::nullopt);
-  if (!row || row->store_index != store_index || !should_move_upload(*row)) return;
+  if (!row || row->store_index != store_index) return;
+  // If two nodes each lack the other's store, they must not move the upload back and forth.
+  std::unique_lock lock(mutex_);
+  if (move_counts_.size() >= kMaxCachedUploadCount) move_counts_.clear();
+  const int delay_factor = 1 << (3 * std::min(move_counts_[key.file], kMaxMoveCount));
+  lock.unlock();
+  if (!should_move_upload(*row, delay_factor * kMinStallDuration)) return;
+  lock.lock();
+  ++move_counts_[key.file];
+  lock.unlock();
   // A collector removes it, because the store may hang.
   std::ignore = transactions_.run_write({{std::string(kAbandonment) + "upload_id = $1", {row->id}}});
   forget_upload(key.file);
 }
 
-bool Uploads::should_move_upload(const UploadRow& row) {
+bool Uploads::should_move_upload(const UploadRow& row, Duration min_duration) {
   const TimePoint now = read_clock_();
   const std::lock_guard lock(mutex_);
   if (stalls_.size() == kMaxCachedUploadCount) stalls_.clear();
@@ -392,7 +401,7 @@ bool Uploads::should_move_upload(const UploadRow& row) {
     stall = {now, row.remaining_bytes};
   stall.report_time = now;
   const auto stored_bytes = static_cast<double>(row.size - row.remaining_bytes);
-  return now - stall.start_time >= kMinStallDuration + from_seconds(stored_bytes / kResendBytesPerSecond);
+  return now - stall.start_time >= min_duration + from_seconds(stored_bytes / kResendBytesPerSecond);
 }
 
 Result<std::set<FileKey>> Uploads::report_stalled_store(std::size_t store_index, const std::set<FileKey>& files,
@@ -414,7 +423,7 @@ Result<std::set<FileKey>> Uploads::report_stalled_store(std::size_t store_index,
     std::unique_lock lock(mutex_);
     const bool may_move = has_alternative && move_counts_[file] < kMaxMoveCount;
     lock.unlock();
-    if (may_move && should_move_upload(row)) {
+    if (may_move && should_move_upload(row, kMinStallDuration)) {
       RETURN_IF_ERROR(transactions_.run_write({{std::string(kAbandonment) + "upload_id = $1", {row.id}}}));
     } else {
       moved_files.erase(file);

@@ -73,7 +73,7 @@ class Uploads {
 
   /// Records evidence that the store of `row` fails or stalls. Returns whether the upload has advanced so slowly, and
   /// for so long, that sending it again is faster.
-  bool should_move_upload(const UploadRow& row);
+  bool should_move_upload(const UploadRow& row, Duration min_duration);
   /// Returns nullopt if the file ID is decided.
   Result<std::optional<UploadRow>> acquire_upload(const StagedFile& file, WallTime now);
   Result<std::optional<UploadRow>> insert_upload(const StagedFile& file, const StoreIndices& excluded, WallTime now);

@@ -68,6 +68,10 @@ class Receiver::Implementation final : public StoreListener {
       reject_stream(assembly.get_stream_id());
     } else if (result.error().step == SegmentFailure::Step::Publish) {
       assemblies_.remove_entry(assembly.get_stream_id());
+    } else if (result.error().step == SegmentFailure::Step::Store && counters_.failed_stores > 0 &&
+               result.error().error.code == ErrorCode::Unavailable) {
+      // Another node may have the upload's store, and a deferral makes the source choose its addresses again.
+      drop_segment(assembly, now + 1s);
     } else if (result.error().step == SegmentFailure::Step::Store) {
       // The source still has the file, so the segment need not occupy the backlog that all tenants share.
       ++counters_.deferred_segments;

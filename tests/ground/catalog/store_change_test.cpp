@@ -107,6 +107,30 @@ TEST(StoreChangeTest, FilesOfALostStoreAreListedAndGetNoReceipt) {
       });
 }
 
+TEST(StoreChangeTest, VolumesThatAreSwappedAtAnyOperationWorkAgainAfterTheCorrection) {
+  bool is_swapped = true;
+  for (int count = 1; is_swapped && !HasFailure(); ++count) {
+    SCOPED_TRACE(fmt::format("operation {}", count));
+    CatalogSite site("dd", count);
+    const auto swap_stores = [&] {
+      for (const auto& [source, target] : {std::pair("store-0", "x"), {"store-1", "store-0"}, {"x", "store-1"}})
+        require_value(site.observer->rename_directory(source, target, /*leaves_tombstone=*/false));
+      return true;
+    };
+    int remaining_count = -1;
+    const auto store = site.start_process({[&] { return --remaining_count != 0 || swap_stores(); }});
+    require_value(store->get_guard().check_catalog());
+    remaining_count = count;
+    std::ignore = make_file(0).deliver_file(*store);
+    is_swapped = std::exchange(remaining_count, -1) <= 0 && swap_stores();
+    for (const std::size_t index : {0, 1}) EXPECT_TRUE(store->get_guard().check_store(index));
+    const LedgerRecord record = require_value(make_file(0).deliver_file(*store));
+    EXPECT_TRUE(store->open_release(record));
+    EXPECT_EQ(site.take_releases(record.key.file, record.release->name).size(), 1);
+    EXPECT_EQ(require_value(rebuild_catalog(site)->read_record(record.key.file)), record);
+  }
+}
+
 TEST(ArchiveTest, DamagedArchiveIsRewrittenAtItsNextCheck) {
   CatalogSite site("d", 1);
   deliver_files(*site.start_process());

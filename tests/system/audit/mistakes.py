@@ -178,6 +178,7 @@ class StoreOperator(Operator):
             keys = self.query_keys(store, RELEASE_QUERY) - known_keys
             return any(event.outcome == "acknowledged" and event.key in keys for event in self.history)
 
+        wait_until(lambda: any(event.outcome == "acknowledged" for event in self.history))  # The catalog exists.
         wait_until(has_receipt)
 
     def unmount_store(self, store: Path) -> None:
