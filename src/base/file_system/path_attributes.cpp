@@ -18,8 +18,6 @@ namespace {
 
 constexpr const char* kAccessAclName = "system.posix_acl_access";
 constexpr const char* kDefaultAclName = "system.posix_acl_default";
-/// Its value has only 4 bytes, so that it fits into an inode of ext4 beside an ACL.
-constexpr const char* kStoreMarkName = "user.crossflow";
 
 bool is_posix(const FileSystem& file_system) { return &file_system == &get_posix_file_system(); }
 
@@ -36,12 +34,6 @@ Result<struct statx> read_status(const std::string& path) {
 
 std::uint64_t to_nanoseconds(const statx_timestamp& time) {
   return static_cast<std::uint64_t>(time.tv_sec) * std::nano::den + time.tv_nsec;
-}
-
-/// Includes the birth time, because a copy can get the inode number of its removed original.
-std::uint32_t compute_store_mark(const struct statx& status) {
-  const std::uint64_t birth_time = (status.stx_mask & STATX_BTIME) != 0 ? to_nanoseconds(status.stx_btime) : 0;
-  return static_cast<std::uint32_t>(mix_bits(mix_bits(status.stx_ino) ^ birth_time));
 }
 
 /// Returns an empty string if `path` has no ACL `name`.
@@ -95,21 +87,6 @@ Result<> check_writable_directory(FileSystem& file_system, const std::string& pa
   return kind == PathKind::Other ? make_error(ErrorCode::Io, "{}: Not a directory", path) : Result<>();
 }
 
-Result<> copy_directory_permissions(FileSystem& file_system, const std::string& source, const std::string& target) {
-  if (!is_posix(file_system)) return {};
-  ASSIGN_OR_RETURN(const auto status, read_status(source));
-  // A directory can inherit a group that its owner may not assign.
-  if (::chown(target.c_str(), -1, status.stx_gid) != 0 && errno != EPERM)
-    return make_path_error("set the group of", target);
-  // RestrictSUIDSGID of the packaged service refuses a mode with a set-ID bit, even one that `target` has inherited.
-  ASSIGN_OR_RETURN(const auto target_status, read_status(target));
-  const mode_t mode = status.stx_mode & (ACCESSPERMS | S_ISVTX);
-  if ((target_status.stx_mode & (ACCESSPERMS | S_ISVTX)) != mode && ::chmod(target.c_str(), mode) != 0)
-    return make_path_error("set the mode of", target);
-  RETURN_IF_ERROR(copy_acl(source, kAccessAclName, target, kAccessAclName));
-  return copy_acl(source, kDefaultAclName, target, kDefaultAclName);
-}
-
 Result<> copy_quota_project(FileSystem& file_system, const std::string& source, const std::string& target) {
   if (!is_posix(file_system)) return {};
   const FileDescriptor source_directory(::open(source.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
@@ -156,12 +133,6 @@ Result<> inherit_directory_owner(FileSystem& file_system, const std::string& pat
     return {};
   // Root may lack CAP_CHOWN, and another process may have removed `path`.
   return errno == EPERM || errno == ENOENT ? Result<>() : make_path_error("set the owner of", path);
-}
-
-void mark_store_file(FileSystem& file_system, const std::string& path) {
-  if (!is_posix(file_system)) return;
-  if (const auto mark = read_status(path).map(compute_store_mark))
-    ::lsetxattr(path.c_str(), kStoreMarkName, &*mark, sizeof(*mark), 0);
 }
 
 void backdate_coarse_timestamp(FileSystem& file_system, const std::string& path) {

@@ -19,8 +19,6 @@ Result<std::uint64_t> read_creation_time_ms(const std::string& path);
 /// Fails unless the process may create entries in the directory `path`.
 Result<> check_writable_directory(FileSystem& file_system, const std::string& path);
 
-/// Gives the directory `target` the group, the permission bits and the ACLs of the directory `source`.
-Result<> copy_directory_permissions(FileSystem& file_system, const std::string& source, const std::string& target);
 /// Gives the empty directory `target` the quota project that the entries of the directory `source` inherit, if any. A
 /// link or a rename into another project fails with EXDEV.
 Result<> copy_quota_project(FileSystem& file_system, const std::string& source, const std::string& target);
@@ -30,10 +28,6 @@ Result<> initialize_default_acl(FileSystem& file_system, const std::string& sour
 Result<> restore_access_acl(FileSystem& file_system, const std::string& source, const std::string& target);
 /// In a process of root, gives `path` the owner of its directory, so that this user's processes can use it.
 Result<> inherit_directory_owner(FileSystem& file_system, const std::string& path);
-
-/// Marks the inode of a store's new file, so that its other hard links can be recognized. A failure is ignored, because
-/// the store needs no extended attributes.
-void mark_store_file(FileSystem& file_system, const std::string& path);
 
 /// On a volume with timestamps in seconds, subtracts one from the modification time of `path`, so that
 /// File::get_change_time() need not wait for the next second. A failure is ignored. This hides an earlier write, so

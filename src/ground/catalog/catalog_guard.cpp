@@ -73,11 +73,6 @@ bool CatalogGuard::is_closed() const {
   return fault_ || (state_ && std::ranges::none_of(state_->stores, is_open));
 }
 
-bool CatalogGuard::has_store_fault() const {
-  const std::lock_guard lock(mutex_);
-  return std::ranges::any_of(slots_, [](const Slot& slot) { return slot.fault.has_value(); });
-}
-
 void CatalogGuard::record_head(const StoreRow& store, const EntryName& entry) {
   if (entry.number == 0 || store.may_lack_session(get_session_id(entry.session))) return;
   const std::lock_guard lock(mutex_);

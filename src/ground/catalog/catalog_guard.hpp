@@ -59,7 +59,6 @@ class CatalogGuard {
   [[nodiscard]] CatalogReport get_report() const;
   /// True while no store can be used.
   [[nodiscard]] bool is_closed() const;
-  [[nodiscard]] bool has_store_fault() const;
   /// Increases whenever one of the results above may have changed.
   [[nodiscard]] std::uint64_t get_version() const { return version_; }
   /// As DeliveryStore::get_closure_count().

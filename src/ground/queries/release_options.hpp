@@ -21,7 +21,6 @@ struct ReleaseOptions {
   bool is_json = false;
   bool should_follow = false;
   bool prints_losses = true;             ///< Names each gap of a release log on standard error.
-  bool tolerates_failed_stores = false;  ///< Only the first store must be available at the start.
   // As for parse_time_option().
   std::optional<std::string> start_time;
   std::optional<std::string> end_time;
@@ -57,7 +56,6 @@ struct ReleaseOptions {
   /// An update of a tenant's usage index costs several syncs, so it needs this many new releases. nullopt never writes.
   std::optional<std::size_t> min_usage_update_count = 1000;
   bool is_prometheus = false;  ///< For report_backlog().
-  std::string compaction_age = "7d";
 };
 
 }  // namespace crossflow

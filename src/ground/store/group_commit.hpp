@@ -33,11 +33,6 @@ class GroupCommit {
     return result;
   }
 
-  [[nodiscard]] bool is_writing() {
-    const std::lock_guard lock(mutex_);
-    return is_writing_;
-  }
-
  private:
   struct Group {
     std::vector<Item> items;

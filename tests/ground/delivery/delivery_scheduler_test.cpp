@@ -257,6 +257,23 @@ TEST_P(DeliverySchedulerTest, ReleaseWithAFutureTimeDelaysNoLaterRemoval) {
   }
 }
 
+TEST_P(DeliverySchedulerTest, EveryFailedFileIsRetriedWithinAMinute) {
+  constexpr int kFileCount = 300;  // More than a page.
+  for (int index = 0; index < kFileCount; ++index) add_file(std::to_string(index), std::to_string(index));
+  DeliveryTable table(catalog, tenant);
+  require_value(table.register_start(std::nullopt));
+  settings.repeats_failures = true;
+  const auto refuse_event = [](auto...) -> Result<> { return make_error(ErrorCode::Unavailable, "outage"); };
+  DeliveryScheduler scheduler(catalog, table, {nullptr, refuse_event}, settings);
+  for (TimePoint now; now < TimePoint(5min); failures.clear()) {
+    for (const TimePoint end = now + 1min; now < end; now += 1s) {
+      while (require_value(scheduler.run_step(now, wall_time))) {
+      }
+    }
+    EXPECT_EQ(std::set(failures.begin(), failures.end()).size(), kFileCount);
+  }
+}
+
 TEST_P(DeliverySchedulerTest, LateReplacementLeavesItsProductComplete) {
   std::map<std::string, std::string> metadata{{kProductIdKey, "order"}, {kProductFileCountKey, "2"}};
   for (const char* file_id : {"first", "second"}) add_file(file_id, file_id, metadata);
