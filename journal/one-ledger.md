@@ -41,7 +41,7 @@ once. And a file whose identical copy already occupies its path waits (a known i
 | `S3StoreTest` | Ported. Three tests of late ledger writes became two of journal entries. Gone: `DeleteObjects`, and records of hash steps |
 | `GuardedStoreTest` | Wrong, empty, restored and swapped stores: `RestoredStoreTest`, `CatalogStoreTest`, `test_store_identity.py`, `test_catalog_recovery.py` and the operator mistakes of `simulate-faults`. Gone: marks, the history's index, audits. Concurrent adoptions and `KnownStoresTest` are ported |
 | `ReleaseLogTest`, `LogCursorTest`, `UsageIndexTest` | Chains, gaps and heads are gone. Cursors, start times and totals: `ReleaseQueryTest` and the delivery trial |
-| `DeliveryLoopTest`, `ProductLocationTest` | Purges, cursors and record expiry are gone. Crashes, two processes, retries, retention and products: `DeliverySchedulerTest` and the delivery trial. A late replacement and a future release time are ported. Only the system tests remove from a full store |
+| `DeliveryLoopTest`, `ProductLocationTest` | Purges, cursors and record expiry are gone. Crashes, two processes, retries, retention and products: `DeliverySchedulerTest` and the delivery trial. The interval of retries, a late replacement and a future release time are ported. No unit test removes from a full store |
 | `EntitlementsTest` | The groups' tests moved to `queries`. The writer: `EntitlementsAddUpOverProcessesAndRegionsButNotOverWitnesses`. Gone: older nodes, and the delay of 10 s |
 | `RecordCompactionTest`, `RecordPackTest`, `RecordMaintenanceTest`, `LineSorterTest`, `ReadBackIntervalTest`, `LogRestoreTest`, `Format1ContentTest` | Their subject is gone, or belongs to the migration. A restore of commands: `CommandThatARestoreHasLostFailsAndBlocksNoLaterOne` |
 | `FailedStoreTest`, `StoreIsolationTest` | No file belongs to a store any more, so all files must finish while one fails. Gone: three tests of deferred files of a failed store. `FailedStoreRecoversWhileAnotherHangs` has only small files, because this network cannot suspend a call; `StalledStoreTest` has large ones |
@@ -58,4 +58,29 @@ A third of the delivery and command trials also restore or lose the catalog. Aft
 with `--again` by the operator; it allows repeated copies and events, and checks neither retention nor products. The command trial still requires that no command runs twice or out of order, and that one withdrawn
 before any contact never runs. It showed three costs of a restore, which it allows: a later command can fail as superseded, a lost upload blocks its file's name for minutes, and its partial file stays.
 
+Each planted defect of the old code has an equivalent under its name, except three that the catalog already had: `ignored-product-announcement` is `catalog-uncancelled-members`,
+`no-ledger-check` is `catalog-no-entry-check`, and `no-rollback-check` is `catalog-ignored-heads`. Twelve were applied and caught: the eight new ones, and the four `catalog-*` that name `simulate-faults`.
 
+## Earlier reproductions
+
+Of 93 scripts that reproduce earlier faults of the ground, 72 pass. One of those, about entitlements on a slow link, failed once on the loaded machine. One fails as it does on 0.3.0:
+a live backup in the wrong order. Twenty cannot set up their fault, because they wait for or change the old records:
+
+| Fault | The same promise is checked by |
+| --- | --- |
+| Staging is deleted, in a directory or on S3; a ledger write takes effect late; a lost file is cancelled | `ReceiptImpliesContentIfAnAreaIsClearedAtAnyOperation`, `CollectionDuringACommitKeepsItsObject`, `JournalEntryThatTakesEffectAfterItsRefusalLosesNoObject`, `DamagedFileCanBeCancelledByItsIdAlone` |
+| A lease expires during a transfer; Btrfs drops a tombstone | `SegmentRenewsTheLease`; `TombstoneIsSyncedBeforeTheDirectoryOfTheTenant`, which checks the order but not a real Btrfs |
+| A foreign older store; a receipt without a known head; a restore that lacks the ledger; a release while the history loads | `test_store_identity.py`, `test_catalog_recovery.py`, and the operator mistakes of `simulate-faults` |
+| The log repeats or omits a release, also after a truncated reply | The delivery trial, and `StaticPageOfAGatewayIsNoRecord`. A listing no longer reads a bucket |
+| A removed retry returns; retries are slow; an outage leaves deliveries unresolved; an unsynced copy is recorded | `FailedFileStaysInTheBacklogUntilItIsAbandoned`, `EveryFailedFileIsRetriedWithinAMinute`, `EachFileArrivesOnceAfterCrashAtEveryWrite`, `test_copy_of_a_killed_process_is_synced_before_it_is_recorded` |
+| A store is used during its restore; a downgrade of the ground; a hard link to a store's file is sent | No longer promised: commands are in the catalog, the migration is one-way, and `send` refuses by path |
+
+## What remains
+
+1. A stalled upload moves although no other store has space for it, and so sends its stored part again.
+2. An identical file at `TENANT/FILE_ID` should complete its release. Small files of a blocked tenant could be staged, so that they are sent once.
+3. The three costs of a restore for commands. The ground could tell a satellite at once that it has lost a command.
+4. The delivery trial should model `--abandon`, so that it can check retention and products after a restore. No trial adds or retires a store.
+5. `DeliveryStore` and `RecordStore` each have one implementation. They remain because they keep SQL out of `transfer/ground` and the command code, but `list_tenants`, `list_file_ids` and
+   `remove_release` serve only tests and the emulator. `LedgerRecord::log_position` is read by nobody.
+6. `TransferNetwork` cannot suspend a call in the middle, so no test shows a commit that hangs in one store beside a working one.

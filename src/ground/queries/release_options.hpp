@@ -20,7 +20,7 @@ struct ReleaseOptions {
   std::vector<std::string> file_ids;  ///< Empty selects every release.
   bool is_json = false;
   bool should_follow = false;
-  bool prints_losses = true;             ///< Names each gap of a release log on standard error.
+  bool prints_losses = true;  ///< Names each gap of a release log on standard error.
   // As for parse_time_option().
   std::optional<std::string> start_time;
   std::optional<std::string> end_time;
