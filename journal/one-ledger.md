@@ -58,6 +58,9 @@ A third of the delivery and command trials also restore or lose the catalog. Aft
 with `--again` by the operator; it allows repeated copies and events, and checks neither retention nor products. The command trial still requires that no command runs twice or out of order, and that one withdrawn
 before any contact never runs. It showed three costs of a restore, which it allows: a later command can fail as superseded, a lost upload blocks its file's name for minutes, and its partial file stays.
 
+15,000 new seeds from 5000001 pass, at 0.22 s of CPU time each on a shared machine. Earlier runs on other seeds found the faults above, and two more stale copies in the delivery trial, whose
+monotonic clock had not reached the hourly cleanup. The slowest seed, 5009790, needs 114 of the 120 s that it may take.
+
 Each planted defect of the old code has an equivalent under its name, except three that the catalog already had: `ignored-product-announcement` is `catalog-uncancelled-members`,
 `no-ledger-check` is `catalog-no-entry-check`, and `no-rollback-check` is `catalog-ignored-heads`. Twelve were applied and caught: the eight new ones, and the four `catalog-*` that name `simulate-faults`.
 
@@ -83,4 +86,5 @@ a live backup in the wrong order. Twenty cannot set up their fault, because they
 4. The delivery trial should model `--abandon`, so that it can check retention and products after a restore. No trial adds or retires a store.
 5. `DeliveryStore` and `RecordStore` each have one implementation. They remain because they keep SQL out of `transfer/ground` and the command code, but `list_tenants`, `list_file_ids` and
    `remove_release` serve only tests and the emulator. `LedgerRecord::log_position` is read by nobody.
-6. `TransferNetwork` cannot suspend a call in the middle, so no test shows a commit that hangs in one store beside a working one.
+6. `test_ground_node_without_a_store_relays_the_files_of_a_station_that_reaches_no_other` timed out once under load, and passed four times on a later build. The cause is unknown.
+7. `TransferNetwork` cannot suspend a call in the middle, so no test shows a commit that hangs in one store beside a working one.
