@@ -38,15 +38,13 @@ BENCHMARK_CAPTURE(open_packet, fastest, CipherBackend::Fastest)->Arg(1444)->Arg(
 BENCHMARK_CAPTURE(open_packet, portable, CipherBackend::Portable)->Arg(1444)->Arg(8944);
 
 /// A generation of 64 symbols at MTU 1500, in the cache.
-void transform_generation(benchmark::State& state, bool is_encryption) {
-  const StreamKeys keys({1});
+void encrypt_and_decrypt_generation(benchmark::State& state) {
   std::vector<Bytes> symbols(64, Bytes(1408));
   const std::vector<MutableByteView> pieces(symbols.begin(), symbols.end());
-  for (auto _ : state) is_encryption ? void(keys.encrypt_pieces(1, 1, pieces)) : keys.decrypt_pieces({}, pieces);
+  for (auto _ : state) CROSSFLOW_CHECK(decrypt_gcm_siv({1}, {1}, encrypt_gcm_siv({1}, {1}, pieces), pieces));
   state.SetBytesProcessed(state.iterations() * 64 * 1408);
 }
-BENCHMARK_CAPTURE(transform_generation, encrypt, true);
-BENCHMARK_CAPTURE(transform_generation, decrypt, false);
+BENCHMARK(encrypt_and_decrypt_generation);
 
 void hash_bytes(benchmark::State& state) {
   const Bytes bytes(state.range(0));

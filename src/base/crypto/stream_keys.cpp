@@ -1,18 +1,40 @@
 #include "base/crypto/stream_keys.hpp"
 
-#include <boost/endian/conversion.hpp>
+#include <gcrypt.h>
 
-#include "base/crypto/hmac.hpp"
 #include "base/crypto/key_encapsulation.hpp"
 
 namespace crossflow {
 namespace {
 
-SyntheticIv compute_iv(ByteView key, ByteView message) {
-  SyntheticIv iv{};
-  std::copy_n(compute_hmac(key, as_string_view(message)).begin(), iv.size(), iv.begin());
-  iv[0] |= kSyntheticIvFlag;
-  return iv;
+using CipherPointer = std::unique_ptr<gcry_cipher_handle, decltype(&gcry_cipher_close)>;
+
+CipherPointer open_cipher(const SivKey& key, const SivNonce& nonce) {
+  static const bool is_initialized = gcry_check_version(GCRYPT_VERSION) != nullptr &&
+                                     gcry_control(GCRYCTL_DISABLE_SECMEM, 0) == 0 &&
+                                     gcry_control(GCRYCTL_INITIALIZATION_FINISHED, 0) == 0;
+  gcry_cipher_hd_t cipher = nullptr;
+  CROSSFLOW_CHECK(is_initialized && gcry_cipher_open(&cipher, GCRY_CIPHER_AES256, GCRY_CIPHER_MODE_GCM_SIV, 0) == 0);
+  CROSSFLOW_CHECK(gcry_cipher_setkey(cipher, key.data(), key.size()) == 0 &&
+                  gcry_cipher_setiv(cipher, nonce.data(), nonce.size()) == 0);
+  return {cipher, gcry_cipher_close};
+}
+
+/// libgcrypt takes a whole message in one call. The two copies cost a tenth of the cipher.
+bool transform_pieces(const CipherPointer& cipher, decltype(&gcry_cipher_encrypt) transform,
+                      std::span<const MutableByteView> pieces) {
+  std::size_t size = 0;
+  for (const ByteView piece : pieces) size += piece.size();
+  const auto message = std::make_unique_for_overwrite<std::uint8_t[]>(size);
+  std::uint8_t* position = message.get();
+  for (const ByteView piece : pieces) position = std::copy_n(piece.data(), piece.size(), position);
+  if (transform(cipher.get(), message.get(), size, nullptr, 0) != 0) return false;
+  position = message.get();
+  for (const MutableByteView piece : pieces) {
+    std::copy_n(position, piece.size(), piece.data());
+    position += piece.size();
+  }
+  return true;
 }
 
 OpensslPointer<EVP_PKEY> load_key(const StreamPrivateKey& key) {
@@ -44,60 +66,29 @@ Result<TrafficSecret> decapsulate_stream_secret(const StreamPublicKey& ephemeral
   return derive_anonymous_secret(*load_key(ephemeral_key), *load_key(ground_key), /*is_recipient=*/true);
 }
 
+SivTag encrypt_gcm_siv(const SivKey& key, const SivNonce& nonce, std::span<const MutableByteView> pieces) {
+  const CipherPointer cipher = open_cipher(key, nonce);
+  SivTag tag{};
+  CROSSFLOW_CHECK(transform_pieces(cipher, gcry_cipher_encrypt, pieces) &&
+                  gcry_cipher_gettag(cipher.get(), tag.data(), tag.size()) == 0);
+  return tag;
+}
+
+bool decrypt_gcm_siv(const SivKey& key, const SivNonce& nonce, const SivTag& tag,
+                     std::span<const MutableByteView> pieces) {
+  const CipherPointer cipher = open_cipher(key, nonce);
+  SivTag expected_tag = tag;  // The library's parameter is not const.
+  CROSSFLOW_CHECK(gcry_cipher_set_decryption_tag(cipher.get(), expected_tag.data(), expected_tag.size()) == 0);
+  return transform_pieces(cipher, gcry_cipher_decrypt, pieces);
+}
+
 StreamKeys::StreamKeys(const TrafficSecret& secret) {
-  expand_label(secret, "crossflow cipher", cipher_key_);
-  expand_label(secret, "crossflow message iv", message_iv_key_);
-  expand_label(secret, "crossflow pieces iv", pieces_iv_key_);
-  expand_label(secret, "crossflow hash", hash_key_.key);
+  expand_label(secret, "crossflow envelope", envelope_key);
+  expand_label(secret, "crossflow generation", generation_key);
 }
 
 StreamKeys::~StreamKeys() {
-  for (Key* key : {&cipher_key_, &message_iv_key_, &pieces_iv_key_, &hash_key_.key})
-    OPENSSL_cleanse(key->data(), key->size());
-}
-
-Bytes StreamKeys::seal_message(ByteView plaintext) const {
-  const SyntheticIv iv = compute_iv(message_iv_key_, plaintext);
-  Bytes sealed(iv.size() + plaintext.size());
-  std::ranges::copy(plaintext, std::ranges::copy(iv, sealed.begin()).out);
-  apply_keystream(iv, std::array{MutableByteView(sealed).subspan(iv.size())});
-  return sealed;
-}
-
-Result<Bytes> StreamKeys::open_message(ByteView sealed) const {
-  SyntheticIv iv{};
-  if (sealed.size() < iv.size())
-    return make_error(ErrorCode::Corrupt, "the sealed message has only {} bytes", sealed.size());
-  std::copy_n(sealed.begin(), iv.size(), iv.begin());
-  Bytes plaintext = to_bytes(sealed.subspan(iv.size()));
-  apply_keystream(iv, std::array{MutableByteView(plaintext)});
-  if (CRYPTO_memcmp(compute_iv(message_iv_key_, plaintext).data(), iv.data(), iv.size()) == 0) return plaintext;
-  return make_error(ErrorCode::Corrupt, "the sealed message does not match its IV");
-}
-
-SyntheticIv StreamKeys::encrypt_pieces(std::uint64_t stream_id, std::uint64_t generation_index,
-                                       std::span<const MutableByteView> pieces) const {
-  constexpr std::size_t kContextBytes = sizeof stream_id + sizeof generation_index;
-  Bytes digests(kContextBytes + pieces.size() * kPacketTagBytes);
-  boost::endian::store_big_u64(digests.data(), stream_id);
-  boost::endian::store_big_u64(digests.data() + sizeof stream_id, generation_index);
-  // GMAC serves as a universal hash. Its nonce may repeat, because it encrypts nothing and no tag leaves this function.
-  const std::unique_ptr<PacketCipher> hash = make_packet_cipher(hash_key_);
-  for (std::size_t index = 0; index < pieces.size(); ++index)
-    hash->seal(/*packet_number=*/0, pieces[index], {}, &digests[kContextBytes + index * kPacketTagBytes]);
-  const SyntheticIv iv = compute_iv(pieces_iv_key_, digests);
-  apply_keystream(iv, pieces);
-  return iv;
-}
-
-void StreamKeys::apply_keystream(const SyntheticIv& iv, std::span<const MutableByteView> pieces) const {
-  static const EVP_CIPHER* const cipher = EVP_CIPHER_fetch(nullptr, "AES-256-CTR", nullptr);
-  const auto context = own_object(EVP_CIPHER_CTX_new());
-  CROSSFLOW_CHECK(EVP_EncryptInit_ex2(context.get(), cipher, cipher_key_.data(), iv.data(), nullptr) == 1);
-  for (const MutableByteView piece : pieces) {
-    int size = static_cast<int>(piece.size());
-    CROSSFLOW_CHECK(EVP_EncryptUpdate(context.get(), piece.data(), &size, piece.data(), size) == 1);
-  }
+  for (SivKey* key : {&envelope_key, &generation_key}) OPENSSL_cleanse(key->data(), key->size());
 }
 
 }  // namespace crossflow

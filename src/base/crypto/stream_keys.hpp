@@ -24,44 +24,27 @@ Result<TrafficSecret> encapsulate_stream_secret(const StreamPrivateKey& ephemera
 Result<TrafficSecret> decapsulate_stream_secret(const StreamPublicKey& ephemeral_key,
                                                 const StreamPrivateKey& ground_key);
 
-inline constexpr std::size_t kSyntheticIvBytes = 16;
-/// The first bit of every IV, which no stream without encryption starts with.
-inline constexpr std::uint8_t kSyntheticIvFlag = 0x80;
-using SyntheticIv = std::array<std::uint8_t, kSyntheticIvBytes>;
+using SivKey = std::array<std::uint8_t, 32>;
+using SivNonce = std::array<std::uint8_t, 12>;
+inline constexpr std::size_t kSivTagBytes = 16;
+using SivTag = std::array<std::uint8_t, kSivTagBytes>;
 
-/// Deterministic encryption by the SIV construction of Rogaway and Shrimpton: the IV of AES-256-CTR is an HMAC-SHA256
-/// of the plaintext. Two different plaintexts thus never share a keystream, whatever the caller has encrypted before.
-/// Thread-safe. The destructor erases the keys.
-class StreamKeys {
- public:
+/// AEAD_AES_256_GCM_SIV of RFC 8452, in place, on the concatenation of `pieces`. Its keystream depends on the tag, so a
+/// repeated `nonce` reveals only whether two plaintexts are equal.
+[[nodiscard]] SivTag encrypt_gcm_siv(const SivKey& key, const SivNonce& nonce, std::span<const MutableByteView> pieces);
+/// Returns false, and leaves `pieces` unchanged, unless they match `tag`.
+bool decrypt_gcm_siv(const SivKey& key, const SivNonce& nonce, const SivTag& tag,
+                     std::span<const MutableByteView> pieces);
+
+/// The keys of one sender for one recipient. The destructor erases them.
+struct StreamKeys {
   explicit StreamKeys(const TrafficSecret& secret);
   StreamKeys(const StreamKeys&) = delete;
   StreamKeys& operator=(const StreamKeys&) = delete;
   ~StreamKeys();
 
-  /// Returns the IV and the ciphertext.
-  [[nodiscard]] Bytes seal_message(ByteView plaintext) const;
-  /// Fails with Corrupt unless the plaintext matches the IV.
-  [[nodiscard]] Result<Bytes> open_message(ByteView sealed) const;
-
-  /// Encrypts in place. For speed, the HMAC covers a GMAC of each piece, which stays secret. Equal plaintexts have
-  /// unrelated ciphertexts if `stream_id` or `generation_index` differs.
-  [[nodiscard]] SyntheticIv encrypt_pieces(std::uint64_t stream_id, std::uint64_t generation_index,
-                                           std::span<const MutableByteView> pieces) const;
-  /// Decrypts in place, and detects no change: the caller must check a hash from a sealed message.
-  void decrypt_pieces(const SyntheticIv& iv, std::span<const MutableByteView> pieces) const {
-    apply_keystream(iv, pieces);
-  }
-
- private:
-  using Key = std::array<std::uint8_t, 32>;
-
-  void apply_keystream(const SyntheticIv& iv, std::span<const MutableByteView> pieces) const;
-
-  Key cipher_key_{};
-  Key message_iv_key_{};
-  Key pieces_iv_key_{};
-  PacketKey hash_key_;
+  SivKey envelope_key{};
+  SivKey generation_key{};
 };
 
 }  // namespace crossflow

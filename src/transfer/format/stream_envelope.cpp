@@ -5,12 +5,27 @@
 namespace crossflow {
 namespace {
 
-enum EnvelopeOffset : std::uint8_t { kKeyId = 2, kEphemeralKey = 6, kSealedMessage = 38 };
-static_assert(kSealedMessage + kSyntheticIvBytes == kEnvelopeBytes);
+enum EnvelopeOffset : std::uint8_t { kKeyId = 2, kEphemeralKey = 6, kTag = 38 };
+static_assert(kTag + kSivTagBytes == kEnvelopeBytes);
 
 constexpr std::uint16_t kEnvelopeFlag = 0x8000;
 /// A source has one ephemeral key for each key of the ground. A forgotten one costs 0.1 ms.
 constexpr std::size_t kMaxCachedSenderCount = 20'000;
+/// Constant, because a restarted source must repeat its envelopes. Only the envelopes of one stream are equal.
+constexpr SivNonce kEnvelopeNonce{};
+
+SivNonce make_generation_nonce(std::uint64_t stream_id, std::size_t generation_index) {
+  SivNonce nonce{};
+  boost::endian::store_big_u64(nonce.data(), stream_id);
+  boost::endian::store_big_u32(&nonce[sizeof stream_id], static_cast<std::uint32_t>(generation_index));
+  return nonce;
+}
+
+SivTag read_tag(const std::uint8_t* bytes) {
+  SivTag tag{};
+  std::copy_n(bytes, tag.size(), tag.begin());
+  return tag;
+}
 
 }  // namespace
 
@@ -20,30 +35,32 @@ StreamCipher::StreamCipher(std::shared_ptr<const StreamKeys> keys, ByteView enve
       stream_id_(compute_stream_id(envelope)),
       layout_(make_stream_layout(header, envelope.size(), symbol_bytes)),
       encrypted_range_{envelope.size(), header.manifest_bytes + layout_.content.length} {
-  layout_.iv_bytes = kSyntheticIvBytes;
+  layout_.generation_prefix_bytes = kGenerationPrefixBytes;
 }
 
 void StreamCipher::encrypt_generation(std::size_t generation_index, std::vector<MutableByteView> pieces) const {
-  const MutableByteView iv_bytes = trim_pieces(generation_index, pieces);
-  std::ranges::copy(keys_->encrypt_pieces(stream_id_, generation_index, pieces), iv_bytes.begin());
+  const MutableByteView prefix = trim_pieces(generation_index, pieces);
+  const SivTag tag =
+      encrypt_gcm_siv(keys_->generation_key, make_generation_nonce(stream_id_, generation_index), pieces);
+  prefix[0] = kEncryptedStreamFlag;
+  std::ranges::copy(tag, &prefix[1]);
 }
 
 void StreamCipher::decrypt_generation(std::size_t generation_index, std::vector<MutableByteView> pieces) const {
-  SyntheticIv iv{};
-  std::ranges::copy(trim_pieces(generation_index, pieces), iv.begin());
-  keys_->decrypt_pieces(iv, pieces);
+  const SivTag tag = read_tag(&trim_pieces(generation_index, pieces)[1]);
+  decrypt_gcm_siv(keys_->generation_key, make_generation_nonce(stream_id_, generation_index), tag, pieces);
 }
 
 MutableByteView StreamCipher::trim_pieces(std::size_t generation_index, std::vector<MutableByteView>& pieces) const {
-  const MutableByteView iv_bytes = pieces.front().first(kSyntheticIvBytes);
-  pieces.front() = pieces.front().subspan(kSyntheticIvBytes);
+  const MutableByteView prefix = pieces.front().first(kGenerationPrefixBytes);
+  pieces.front() = pieces.front().subspan(kGenerationPrefixBytes);
   std::uint64_t offset = layout_.get_row_range(generation_index, 0, 0).offset;
   for (MutableByteView& piece : pieces) {
     const ByteRange part = clip_range(encrypted_range_, {offset, piece.size()});
     offset += piece.size();
     piece = piece.subspan(part.offset, part.length);
   }
-  return iv_bytes;
+  return prefix;
 }
 
 Result<std::shared_ptr<const StreamSealer>> StreamSealer::create(const StreamPrivateKey& ephemeral_key,
@@ -61,7 +78,9 @@ Bytes StreamSealer::seal_envelope(ByteView message) const {
   Bytes envelope(kEnvelopeBytes + message.size());
   boost::endian::store_big_u16(envelope.data(), static_cast<std::uint16_t>(kEnvelopeFlag | message.size()));
   std::ranges::copy(key_fields_, &envelope[kKeyId]);
-  std::ranges::copy(keys_->seal_message(message), &envelope[kSealedMessage]);
+  const MutableByteView body = MutableByteView(envelope).subspan(kEnvelopeBytes);
+  std::ranges::copy(message, body.begin());
+  std::ranges::copy(encrypt_gcm_siv(keys_->envelope_key, kEnvelopeNonce, std::array{body}), &envelope[kTag]);
   return envelope;
 }
 
@@ -84,16 +103,18 @@ Result<StreamOpener::OpenedEnvelope> StreamOpener::open_envelope(ByteView envelo
   Result<OpenedEnvelope> result = make_error(ErrorCode::NotFound, "the envelope is for an unknown key");
   // Two keys can start with the same bytes.
   for (auto& [public_key, recipient] : recipients_) {
-    if (result || !std::ranges::equal(key_id, ByteView(public_key).first(key_id.size()))) continue;
+    if (!std::ranges::equal(key_id, ByteView(public_key).first(key_id.size()))) continue;
     if (!recipient.senders.contains(ephemeral_key)) {
       ASSIGN_OR_RETURN(const TrafficSecret secret, decapsulate_stream_secret(ephemeral_key, recipient.private_key));
       if (recipient.senders.size() == kMaxCachedSenderCount) recipient.senders.clear();
       recipient.senders[ephemeral_key] = std::make_shared<const StreamKeys>(secret);
     }
     const std::shared_ptr<const StreamKeys>& keys = recipient.senders[ephemeral_key];
-    result = keys->open_message(envelope.subspan(kSealedMessage)).map([&](Bytes message) {
+    Bytes message = to_bytes(envelope.subspan(kEnvelopeBytes));
+    if (decrypt_gcm_siv(keys->envelope_key, kEnvelopeNonce, read_tag(&envelope[kTag]),
+                        std::array{MutableByteView(message)}))
       return OpenedEnvelope{std::move(message), keys};
-    });
+    result = make_error(ErrorCode::Corrupt, "the envelope does not match its tag");
   }
   return result;
 }

@@ -1,10 +1,11 @@
 // A stream that its source has encrypted for the ground (journal/end-to-end-encryption.md). Each generation starts with
-// its IV, and an envelope replaces the header:
+// kEncryptedStreamFlag and its tag, and an envelope replaces the header:
 //
 //   16 bits, big-endian  0x8000 plus the size of the stream header, whose own length field is below that
 //   4 bytes              The start of the recipient's public key
 //   32 bytes             The sender's ephemeral public key
-//   ...                  The sealed stream header, with its IV
+//   16 bytes             The tag of the stream header
+//   ...                  The encrypted stream header
 #pragma once
 
 #include <map>
@@ -14,7 +15,10 @@
 
 namespace crossflow {
 
-inline constexpr std::size_t kEnvelopeBytes = 38 + kSyntheticIvBytes;
+/// No stream without encryption starts with this byte.
+inline constexpr std::uint8_t kEncryptedStreamFlag = 0x80;
+inline constexpr std::size_t kGenerationPrefixBytes = sizeof kEncryptedStreamFlag + kSivTagBytes;
+inline constexpr std::size_t kEnvelopeBytes = 38 + kSivTagBytes;
 /// At the smallest MTU, the longest envelope needs this many symbols of the first generation.
 inline constexpr std::size_t kMaxEnvelopeSymbols = 2;
 
@@ -25,12 +29,13 @@ class StreamCipher {
                std::size_t symbol_bytes);
 
   [[nodiscard]] const StreamLayout& get_layout() const { return layout_; }
-  /// `pieces` are the consecutive bytes of a whole generation, and the first one includes the IV.
+  /// `pieces` are the consecutive bytes of a whole generation, and the first one includes its prefix.
   void encrypt_generation(std::size_t generation_index, std::vector<MutableByteView> pieces) const;
+  /// A changed generation stays encrypted, so the SHA-256 values of the header reject it.
   void decrypt_generation(std::size_t generation_index, std::vector<MutableByteView> pieces) const;
 
  private:
-  /// Removes the IV, the envelope and the padding from `pieces`, and returns the IV's bytes.
+  /// Removes the generation's prefix, the envelope and the padding from `pieces`, and returns that prefix.
   MutableByteView trim_pieces(std::size_t generation_index, std::vector<MutableByteView>& pieces) const;
 
   std::shared_ptr<const StreamKeys> keys_;

@@ -65,14 +65,15 @@ constexpr ByteRange clip_range(ByteRange range, ByteRange window) {
 struct StreamLayout {
   std::size_t symbol_bytes = 0;
   std::size_t generation_size = 0;
-  ByteRange content;              ///< The segment's bytes in the stream.
-  std::uint64_t file_offset = 0;  ///< Of the segment.
-  std::size_t iv_bytes = 0;  ///< At the start of each generation of an encrypted stream. No stream offset counts them.
+  ByteRange content;                        ///< The segment's bytes in the stream.
+  std::uint64_t file_offset = 0;            ///< Of the segment.
+  std::size_t generation_prefix_bytes = 0;  ///< Only in an encrypted stream. No stream offset counts them.
 
-  /// Includes the IVs, but not the padding.
+  /// Includes the generations' prefixes, but not the padding.
   [[nodiscard]] std::uint64_t get_coded_bytes() const {
     const std::uint64_t stream_bytes = content.offset + content.length;
-    return stream_bytes + divide_rounding_up(stream_bytes, generation_size * symbol_bytes - iv_bytes) * iv_bytes;
+    return stream_bytes + divide_rounding_up(stream_bytes, generation_size * symbol_bytes - generation_prefix_bytes) *
+                              generation_prefix_bytes;
   }
   [[nodiscard]] std::size_t get_symbol_count() const { return divide_rounding_up(get_coded_bytes(), symbol_bytes); }
   /// Returns the zeros that fill the last symbol.
@@ -91,7 +92,7 @@ struct StreamLayout {
     return {offset, get_symbol_offset(first_symbol + row_count) - offset};
   }
   [[nodiscard]] std::uint64_t get_symbol_offset(std::size_t symbol_index) const {
-    return symbol_index * symbol_bytes - divide_rounding_up(symbol_index, generation_size) * iv_bytes;
+    return symbol_index * symbol_bytes - divide_rounding_up(symbol_index, generation_size) * generation_prefix_bytes;
   }
 };
 

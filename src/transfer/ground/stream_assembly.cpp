@@ -53,13 +53,14 @@ Result<> StreamAssembly::read_header(const Generation& generation, StreamOpener&
   const Symbol& first_symbol = generation.get_symbols().front();
   if (!first_symbol && observer_ != nullptr) omitted_prefix_ = observer_->get_omitted_prefix(stream_id_);
   ByteView start = first_symbol ? first_symbol.get_bytes() : omitted_prefix_;
-  if (start.empty() || (start.front() & kSyntheticIvFlag) == 0) {
+  if (first_symbol ? start.front() != kEncryptedStreamFlag : !find_envelope_size(start)) {
     ASSIGN_OR_RETURN(ParsedStreamHeader parsed, parse_stream_header(start));
     return set_header(std::move(parsed.header), start.first(parsed.encoded_bytes), parsed.stream_id);
   }
-  if (first_symbol) start = start.subspan(kSyntheticIvBytes);
+  if (first_symbol) start = start.subspan(kGenerationPrefixBytes);
   const std::size_t envelope_bytes = find_envelope_size(start).value_or(0);
-  const std::size_t symbol_count = divide_rounding_up(kSyntheticIvBytes + envelope_bytes, format_.get_symbol_bytes());
+  const std::size_t symbol_count =
+      divide_rounding_up(kGenerationPrefixBytes + envelope_bytes, format_.get_symbol_bytes());
   if (envelope_bytes == 0 || symbol_count > std::min(kMaxEnvelopeSymbols, generation.get_size()))
     return make_error(ErrorCode::Corrupt, "the stream has an envelope of {} bytes", envelope_bytes);
   if (known_count < symbol_count) return {};
@@ -184,17 +185,17 @@ std::vector<ByteView> StreamAssembly::solve_pieces(ByteRange range, ByteView scr
   std::vector<ByteView> pieces;
   std::vector<std::size_t> end_indexes;  // In `pieces`, by generation.
   std::uint64_t stream_offset = 0;
-  std::size_t iv_bytes = 0;  // At the start of the next piece.
+  std::size_t skipped_bytes = 0;  // At the start of the next piece.
   const auto append_piece = [&](ByteView bytes) {
     if (bytes.empty()) return;
-    bytes = bytes.subspan(std::exchange(iv_bytes, 0));
+    bytes = bytes.subspan(std::exchange(skipped_bytes, 0));
     const ByteRange part = clip_range(range, {stream_offset, bytes.size()});
     if (part.length > 0) pieces.push_back(bytes.subspan(part.offset, part.length));
     stream_offset += bytes.size();
   };
   append_piece(omitted_prefix_);
   for (const auto& [index, generation] : generations_) {
-    iv_bytes = layout_.iv_bytes;
+    skipped_bytes = layout_.generation_prefix_bytes;
     if (generation.scratch_offset) {
       append_piece(scratch.subspan(*generation.scratch_offset, generation.get_size() * layout_.symbol_bytes));
     }

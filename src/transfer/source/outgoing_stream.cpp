@@ -39,7 +39,7 @@ OutgoingStream::OutgoingStream(SendContext& context, BatchQueue& queue, StreamHe
   const std::uint64_t max_symbol_count =
       max_header_symbols +
       divide_rounding_up(manifest.size() + header.segmentation.get_segment_size(header.segment_index),
-                         symbol_bytes - (context.sealer ? kSyntheticIvBytes : 0));
+                         symbol_bytes - (context.sealer ? kGenerationPrefixBytes : 0));
   header.generation_size = static_cast<std::uint32_t>(
       std::min<std::uint64_t>(std::max<std::uint64_t>(context.settings.generation_size,
                                                       divide_rounding_up(max_symbol_count, kMaxStreamGenerations)),
@@ -51,7 +51,7 @@ OutgoingStream::OutgoingStream(SendContext& context, BatchQueue& queue, StreamHe
   if (header.deadline && !context.sealer && encode_stream_header(header).size() > symbol_bytes) header.deadline.reset();
   StreamSource source{.segment_index = header.segment_index, .prefix = encode_stream_header(header)};
   if (context.sealer) {
-    if (kSyntheticIvBytes + kEnvelopeBytes + source.prefix.size() > header.generation_size * symbol_bytes) {
+    if (kGenerationPrefixBytes + kEnvelopeBytes + source.prefix.size() > header.generation_size * symbol_bytes) {
       header.generation_size = kMaxEnvelopeSymbols;
       source.prefix = encode_stream_header(header);
     }

@@ -3,7 +3,6 @@
 #include <gtest/gtest.h>
 
 #include <boost/algorithm/hex.hpp>
-#include <set>
 
 namespace crossflow {
 namespace {
@@ -25,46 +24,49 @@ TEST(StreamKeysTest, MatchesTheVectorOfTheStandard) {
 
 TEST(StreamKeysTest, RefusesAPublicKeyOfSmallOrder) { EXPECT_FALSE(decapsulate_stream_secret({}, {{1}})); }
 
-TEST(StreamKeysTest, OpensOnlyAnUnchangedMessage) {
-  const StreamKeys keys({1});
-  const Bytes message(40, 7);
-  const Bytes sealed = keys.seal_message(message);
-  EXPECT_EQ(keys.open_message(sealed).value(), message);
-  EXPECT_FALSE(StreamKeys({2}).open_message(sealed));
-  for (std::size_t index = 0; index < sealed.size(); ++index) {
-    Bytes changed = sealed;
-    changed[index] ^= 0x80;
-    EXPECT_FALSE(keys.open_message(changed)) << index;
-    EXPECT_FALSE(keys.open_message(ByteView(sealed).first(index))) << index;
+// RFC 8452, appendix C.2.
+TEST(StreamKeysTest, CipherMatchesTheVectorsOfTheStandard) {
+  const std::string blocks =
+      "010000000000000000000000000000000200000000000000000000000000000003000000000000000000000000000000";
+  const std::map<std::size_t, std::string> results_by_size{
+      {0, "07f5f4169bbf55a8400cd47ea6fd400f"},
+      {8, "c2ef328e5c71c83b843122130f7364b761e0b97427e3df28"},
+      {12, "9aab2aeb3faa0a34aea8e2b18ca50da9ae6559e48fd10f6e5c9ca17e"},
+      {16, "85a01b63025ba19b7fd3ddfc033b3e76c9eac6fa700942702e90862383c6c366"},
+      {32, "4a6a9db4c8c6549201b9edb53006cba821ec9cf850948a7c86c68ac7539d027fe819e63abcd020b006a976397632eb5d"},
+      {48,
+       "c00d121893a9fa603f48ccc1ca3c57ce7499245ea0046db16c53c7c66fe717e39cf6c748837b61f6ee3adcee17534ed5"
+       "790bc96880a99ba804bd12c0e6a22cc4"}};
+  for (const auto& [size, result] : results_by_size) {
+    const Bytes plaintext = parse_hex(blocks.substr(0, 2 * size)).value();
+    for (std::size_t first_size = 0; first_size <= size; ++first_size) {
+      Bytes bytes = plaintext;
+      const MutableByteView view(bytes);
+      const SivTag tag = encrypt_gcm_siv({1}, {3}, std::array{view.first(first_size), view.subspan(first_size)});
+      EXPECT_EQ(to_hex(bytes) + to_hex(tag), result);
+      EXPECT_TRUE(decrypt_gcm_siv({1}, {3}, tag, std::array{view.first(size / 2), view.subspan(size / 2)}));
+      EXPECT_EQ(bytes, plaintext);
+    }
   }
 }
 
-TEST(StreamKeysTest, AnyChangedBitOrContextGivesAnotherKeystream) {
-  const StreamKeys keys({1});
-  std::set<Bytes> keystream_blocks;
-  const auto encrypt = [&](std::uint64_t stream_id, std::uint64_t generation_index, const Bytes& plaintext) {
-    Bytes bytes = plaintext;
-    const MutableByteView view(bytes);
-    const SyntheticIv iv =
-        keys.encrypt_pieces(stream_id, generation_index, std::array{view.first(5), view.first(0), view.subspan(5)});
-    Bytes keystream(bytes.size());
-    std::ranges::transform(bytes, plaintext, keystream.begin(), std::bit_xor());
-    for (std::size_t offset = 0; offset < keystream.size(); offset += 16)
-      keystream_blocks.insert(to_bytes(ByteView(keystream).subspan(offset, 16)));
-    keys.decrypt_pieces(iv, std::array{view});
-    EXPECT_EQ(bytes, plaintext);
-  };
-  encrypt(1, 1, Bytes(64));
-  encrypt(1, 1, Bytes(64));
-  EXPECT_EQ(keystream_blocks.size(), 4);
-  encrypt(2, 1, Bytes(64));
-  encrypt(1, 2, Bytes(64));
-  for (std::size_t bit = 0; bit < 512; ++bit) {
-    Bytes damaged(64);
-    damaged[bit / 8] = static_cast<std::uint8_t>(1 << bit % 8);
-    encrypt(1, 1, damaged);
+TEST(StreamKeysTest, DecryptsOnlyAnUnchangedMessage) {
+  Bytes ciphertext(40, 7);
+  const std::array pieces{MutableByteView(ciphertext)};
+  const SivTag tag = encrypt_gcm_siv({1}, {3}, pieces);
+  EXPECT_FALSE(decrypt_gcm_siv({2}, {3}, tag, pieces));
+  EXPECT_FALSE(decrypt_gcm_siv({1}, {4}, tag, pieces));
+  for (std::size_t index = 0; index < ciphertext.size(); ++index) {
+    SivTag changed_tag = tag;
+    changed_tag[index % tag.size()] ^= 0x80;
+    EXPECT_FALSE(decrypt_gcm_siv({1}, {3}, changed_tag, pieces)) << index;
+    EXPECT_FALSE(decrypt_gcm_siv({1}, {3}, tag, std::array{pieces[0].first(index)})) << index;
+    ciphertext[index] ^= 0x80;
+    EXPECT_FALSE(decrypt_gcm_siv({1}, {3}, tag, pieces)) << index;
+    ciphertext[index] ^= 0x80;
   }
-  EXPECT_EQ(keystream_blocks.size(), 4 * (3 + 512));
+  EXPECT_TRUE(decrypt_gcm_siv({1}, {3}, tag, pieces));
+  EXPECT_EQ(ciphertext, Bytes(40, 7));
 }
 
 }  // namespace

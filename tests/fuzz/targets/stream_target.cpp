@@ -96,7 +96,7 @@ class FaultySource {
   static void encrypt_stream(const StreamCipher& cipher, Bytes& stream) {
     constexpr std::size_t kGenerationBytes = kGenerationSize * kSymbolBytes;
     for (std::size_t offset = 0; offset < stream.size(); offset += kGenerationBytes) {
-      stream.insert(stream.begin() + static_cast<std::ptrdiff_t>(offset), kSyntheticIvBytes, 0);
+      stream.insert(stream.begin() + static_cast<std::ptrdiff_t>(offset), kGenerationPrefixBytes, 0);
       const MutableByteView rest = MutableByteView(stream).subspan(offset);
       cipher.encrypt_generation(offset / kGenerationBytes, {rest.first(std::min(rest.size(), kGenerationBytes))});
     }

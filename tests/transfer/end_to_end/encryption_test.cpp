@@ -1,4 +1,5 @@
 // Streams that only the ground can read.
+#include <set>
 #include <utility>
 
 #include "tests/transfer/transfer_network.hpp"
@@ -53,8 +54,8 @@ TEST(EncryptionTest, SymbolsHoldNoPlaintextAndOnlyThoseAreMarkedAsCiphertext) {
 }
 
 TEST(EncryptionTest, ChangedByteIsNeverReleased) {
-  // In the IV, each field of the envelope, in the header, the manifest, the contents and the last symbol.
-  for (const std::size_t offset : {0, 9, 16, 17, 19, 30, 60, 80, 240, 270, 1000, 3100}) {
+  // In the flag, the tag, each field of the envelope, in the header, the manifest, the contents and the last symbol.
+  for (const std::size_t offset : {0, 9, 16, 17, 18, 20, 30, 60, 80, 240, 270, 1000, 3100}) {
     TransferNetwork network({.ground_key = kGroundKey});
     network.batch_filter = [offset, is_changed = false](SymbolBatch& batch) mutable {
       if (!std::exchange(is_changed, true)) batch.symbols.at(offset / 1408).data()[offset % 1408] ^= 0x80;
@@ -63,6 +64,38 @@ TEST(EncryptionTest, ChangedByteIsNeverReleased) {
     EXPECT_TRUE(network.deliver_file(network.submit_file({.size = 3000}))) << offset;
     EXPECT_EQ(network.sum_counter(&ReceiverCounters::corrupt_segments), 1) << offset;
   }
+}
+
+TEST(EncryptionTest, AnyChangedBitOrContextGivesAnotherKeystream) {
+  const auto keys = std::make_shared<const StreamKeys>(TrafficSecret{1});
+  const StreamHeader header{.segmentation = {4096, 4096}, .generation_size = 1};
+  constexpr std::size_t kSymbolBytes = kGenerationPrefixBytes + 64;
+  std::set<Bytes> keystream_blocks;
+  const auto encrypt = [&](std::uint8_t envelope_byte, std::size_t generation_index, const Bytes& plaintext) {
+    const StreamCipher cipher(keys, Bytes{envelope_byte}, header, kSymbolBytes);
+    Bytes symbol(kSymbolBytes);
+    const MutableByteView view(symbol);
+    const MutableByteView body = view.subspan(kGenerationPrefixBytes);
+    std::ranges::copy(plaintext, body.begin());
+    cipher.encrypt_generation(generation_index, {view.first(22), view.first(0), view.subspan(22)});
+    Bytes keystream(body.size());
+    std::ranges::transform(body, plaintext, keystream.begin(), std::bit_xor());
+    for (std::size_t offset = 0; offset < keystream.size(); offset += 16)
+      keystream_blocks.insert(to_bytes(ByteView(keystream).subspan(offset, 16)));
+    cipher.decrypt_generation(generation_index, {view});
+    EXPECT_EQ(to_bytes(body), plaintext);
+  };
+  encrypt(1, 1, Bytes(64));
+  encrypt(1, 1, Bytes(64));
+  EXPECT_EQ(keystream_blocks.size(), 4);
+  encrypt(2, 1, Bytes(64));
+  encrypt(1, 2, Bytes(64));
+  for (std::size_t bit = 0; bit < 512; ++bit) {
+    Bytes damaged(64);
+    damaged[bit / 8] = static_cast<std::uint8_t>(1 << bit % 8);
+    encrypt(1, 1, damaged);
+  }
+  EXPECT_EQ(keystream_blocks.size(), 4 * (3 + 512));
 }
 
 TEST(EncryptionTest, StreamWaitsForAKeyThatArrivesLate) {
@@ -133,14 +166,14 @@ TEST(EncryptionTest, EnvelopeMayExceedTheSmallestSymbol) {
       network.batch_filter = [&](SymbolBatch& batch) {
         if (has_payload && batch.header.block.generation_index == 0 && batch.header.block.repair_seed == 0 &&
             (batch.header.row_mask & 1) != 0) {
-          const ByteView start = batch.symbols.front().get_bytes().subspan(kSyntheticIvBytes);
+          const ByteView start = batch.symbols.front().get_bytes().subspan(kGenerationPrefixBytes);
           max_envelope_bytes = std::max(max_envelope_bytes, find_envelope_size(start).value());
         }
         return 0s;
       };
       EXPECT_TRUE(network.deliver_file(network.submit_file(
           {.file_id = std::string(kMaxIdentifierBytes, 'f'), .tenant = std::string(kMaxIdentifierBytes, 't')})));
-      EXPECT_EQ(kSyntheticIvBytes + max_envelope_bytes > SymbolFormat{kMinMtu}.get_symbol_bytes(), has_payload);
+      EXPECT_EQ(kGenerationPrefixBytes + max_envelope_bytes > SymbolFormat{kMinMtu}.get_symbol_bytes(), has_payload);
     }
   }
 }

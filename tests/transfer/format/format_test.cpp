@@ -1,10 +1,10 @@
 // The parsers of the transfer formats, and receipts that must not delete a file.
 #include "base/crypto/sha256.hpp"
-#include "base/crypto/stream_keys.hpp"
 #include "base/wire/protobuf_bytes.hpp"
 #include "tests/transfer/transfer_network.hpp"
 #include "transfer/format/receipt.hpp"
 #include "transfer/format/status_format.pb.h"
+#include "transfer/format/stream_envelope.hpp"
 #include "transfer/format/stream_header.hpp"
 
 namespace crossflow {
@@ -35,9 +35,9 @@ TEST(ManifestTest, LargestFileFitsEveryLimit) {
                                           std::vector<Digest>(kMaxStoredSegmentCount),
                                           {{"", std::string(kMaxMetadataBytes, 'v')}}});
   EXPECT_LE(manifest.size(), kMaxManifestBytes);
-  EXPECT_LT(
-      segmentation.segment_bytes + kMaxManifestBytes,
-      kMaxStreamGenerations * (kMaxGenerationSymbols * SymbolFormat{kMinMtu}.get_symbol_bytes() - kSyntheticIvBytes));
+  EXPECT_LT(segmentation.segment_bytes + kMaxManifestBytes,
+            kMaxStreamGenerations *
+                (kMaxGenerationSymbols * SymbolFormat{kMinMtu}.get_symbol_bytes() - kGenerationPrefixBytes));
 }
 
 StreamHeader make_largest_header() {
