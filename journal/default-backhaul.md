@@ -62,6 +62,9 @@ The fleets of `write_ground_scenarios.py`, at scale 0.2 with seeds 11 to 13, bef
 | `fleet_slow_node` | .947, .948, .946; .95, .94, .94; 1.4, 8.7, 1.7 | .946, .946, .945; .94, .93, .94; 1.4, 5.7, 1.9 |
 | `fleet_slow_store` | .932, .948, .946; .90, .94, .94; 2.6, 2.5, 1.7 | .931, .949, .935; .90, .94, .92; 2.6, 2.5, 1.7 |
 
+`full_size` with seed 21 at scale 0.02, one slow ground node and one cut off for 30 s, is unchanged: efficiency 0.950 and 0.950, worst share 0.910 and 0.914, last receipt 158.3 and 158.9 s.
+The links cost its simulation up to 18% more CPU time.
+
 With real processes, two stations and a file of 12 MB every 0.4 s, the slowest file of three runs took 0.58 s in the steady state, 0.69 s while a node joined, and 0.61 s while one left. Nothing was sent again.
 
 ## The sum of the paths
@@ -94,4 +97,6 @@ through the same tunnels. Nothing was changed.
 3. Stripe a file while its station's paths are slower than their sum, so that one file below 1 GB uses several.
 4. In two regions, a small file that is unconfirmed after 300 ms leaves the other region's node, whose weight is 0, although that node is not slow.
 5. A removed ground node shows as a link that is down for up to 70 minutes, and a station with dialed ports needs a restart for a new antenna.
-6. Telemetry assumes that the ground nodes of a region have the same peers. The operations router should use the peers' reports, which would replace its relay through stations.
+6. Repeat two trials with real processes on an idle machine. At load averages of 60 to 360 on 32 cores, the builds before and after these changes both used only 0.3 to 0.9 of a shaper with a queue of 64 kB,
+   and both reported healthy ground nodes as slow beside a slow one. The new build then had 29 and 31 receipts a second of 40, and the old one 32 and 36.
+7. Telemetry assumes that the ground nodes of a region have the same peers. The operations router should use the peers' reports, which would replace its relay through stations.
