@@ -98,5 +98,5 @@ through the same tunnels. Nothing was changed.
 4. In two regions, a small file that is unconfirmed after 300 ms leaves the other region's node, whose weight is 0, although that node is not slow.
 5. A removed ground node shows as a link that is down for up to 70 minutes, and a station with dialed ports needs a restart for a new antenna.
 6. Repeat two trials with real processes on an idle machine. At load averages of 60 to 360 on 32 cores, the builds before and after these changes both used only 0.3 to 0.9 of a shaper with a queue of 64 kB,
-   and both reported healthy ground nodes as slow beside a slow one. The new build then had 29 and 31 receipts a second of 40, and the old one 32 and 36.
+   although each reached 0.99 in a quieter run. Both also reported healthy ground nodes as slow beside a slow one. The new build then had 29 and 31 receipts a second of 40, and the old one 32 and 36.
 7. Telemetry assumes that the ground nodes of a region have the same peers. The operations router should use the peers' reports, which would replace its relay through stations.
