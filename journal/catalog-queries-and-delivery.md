@@ -93,25 +93,4 @@ fell back to the default socket by itself, but that can belong to a satellite or
 Three faults appeared only in the existing system tests. A grant missed the area in which small files start. On PostgreSQL, a node refused commands in its first moments. And I had assumed
 that commands need no journal, but a restore then undid a withdrawal, and the command ran. Each command and withdrawal now cancels a derived file ID, which the journal replays.
 
-## What remains
-
-`CROSSFLOW_TEST_CATALOG=sqlite` (or `postgres`) runs the system tests on catalogs. Of 738 that concern stores and commands, 457 passed, 19 failed as expected and 262 failed, each with a limit of 35 s.
-I classified them by their failing line, and read only some:
-
-| Files `test_*.py` | Cause | Next step |
-| --- | --- | --- |
-| `upgrade*`, `delivery_upgrade`, `mixed_publication`, `legacy_packing`, `unsigned_store`, `queued_recovery`, `restore_after_upgrade`, `rolling_upgrade` | An earlier release uses the store, or the time limit | The migration; drop those about mixed ground nodes |
-| `delivery_recovery`, `delivery_directory`, `delivery_progress`, `delivery_safety`, `delivery_limits`, `tenant_delivery`, `releases`, `release_log_ends`, `retention_during_an_unmount`, `record_maintenance`, `live_backup` | They read or damage the old records, or expect a file's store from its ID | Port those about destinations; most others lose their subject |
-| `command_repetition`, `command_persistence`, `fleet_policy`, `telemetry`, `operations_problems`, `plan_of_silent_nodes` | They wait for a record in the store | Wait for the row of `documents` |
-| `store_access` | A tenant lists without a socket | Add `--socket`, and state that step in the changelog |
-| `bucket_restore`, `damaged_restored_object`, `late_restored_file`, `lost_object_that_returns`, `unresolved_releases`, `store_restore`, `store_identity`, `unmounted_*`, `ground_failover`, `configuration` | The release protocol treats restored, foreign or absent stores differently | Judge each; some looked like real faults |
-
-In order:
-
-1. The migration must import `deliveries/*.finished` (with `repetitions`), products, `delivery-starts`, mount records, `commands/*`, entitlements and old cursor files, which are refused now.
-2. Move `simulate-faults`' delivery trial and its six planted defects to `DeliveryScheduler`, which runs inline with `thread_count = 0`. Destinations there need `write_directly()`.
-3. Delete `ground/releases` (keep `store_access` and `hang_monitor`), `ledger_records.cpp`, `maintenance_scheduler`, `backend_records.cpp`, the ledger half of `Runner`, and the restore handling of `CommandLog`.
-   Then give commands a table of their own, which ends their limits of size.
-4. With two copies or a retired store, `CatalogReader::parse_release()` and the `store_id` of a queued delivery must follow the content.
-5. Small things. A second process that is killed after the first has finished leaves its hidden staged copy, which the old expiry removed. A kill between the start of a multipart upload and its record
-   leaves an empty upload. A year of entitlements is parsed slot by slot. The backlog has no route.
+The single PUT and the tenant's need for a socket were [later undone](delivery-promises.md). [The ground's rates](ground-rates.md#what-remains) lists what remains.

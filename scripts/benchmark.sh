@@ -72,6 +72,7 @@ run_peers_suite() {
 run_store_suite() {
   scripts/install-minio.sh
   "$PYTHON" benchmarks/store/store_targets.py --repeats 3 | tee "$output_directory/store.jsonl"
+  "$PYTHON" benchmarks/store/sustained_load.py | tee "$output_directory/sustained.jsonl"
 }
 
 run_emulated_suite() {

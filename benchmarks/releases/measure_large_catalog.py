@@ -41,6 +41,7 @@ def add_releases(path: Path, release_count: int) -> None:
     release_time = f"{START_TIME_US} + number * {YEAR_US // release_count}"
     values = {
         "file_number": "number + 1",
+        "session_id": "0",  # No real session is that long, and this one gets no archive.
         "tenant": f"CASE WHEN number / 10 % 2 = 0 THEN '{TENANT}' ELSE 'tenant-' || (number / 20 % 29) END",
         "file_id": "lower(hex(randomblob(16)))",
         "satellite": "'sat-' || (abs(random()) % 600)",

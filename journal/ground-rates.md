@@ -1,0 +1,62 @@
+# The ground's rates with the catalog
+
+"Idle" is a machine of 32 cores that ran nothing else. "Shared" is one with a load of 25 to 90, whose wall times say little.
+
+## Small files
+
+20,000 files of 1 kB, from `send --wait` to the receipt. The target is 6,000 a second. The disk has ext4 without a journal. Each variant ran once, idle, in this order.
+
+| Variant | Files a second | Ground CPU, s |
+| --- | --- | --- |
+| Disk | 4,272 | 17 |
+| Tombstones are never removed | 3,714 | 19 |
+| Batches of 256; 4 jobs of 512 | 3,048; 3,548 | 28; 18 |
+| No `syncfs`; and with one round of syncs after serial writes | 2,115; 2,036 | 65; 57 |
+| tmpfs | 6,121 | 8 |
+| Disk again | 3,370 | 26 |
+
+No variant gained anything, and the runs on the disk get slower as earlier ones delete files. `perf` shows why. Of the ground's time, `renameat2` takes 36% and `mkdir` 23%.
+A third of all time spins on the lock of the tenant's staging directory, and on the volume's lock for renames between directories. Their holder allocates an inode, for a directory or a whiteout, and
+without a journal ext4 then looks at every recently deleted inode of the group (a sixth of all time). SQLite and the signatures take 4% each, and the station 0.6 s.
+
+On tmpfs, the intake alone reached 7,600 (shared). The client checked each file against the protected paths with 28 `stat` calls, all under one mutex. Without the mutex there, three idle runs gave 6,956 to 7,827.
+That commit also has the changes below, and another machine ran it. On the disk it gave 2,668 to 3,632, so it gained nothing. One run with 128 connections instead of 64 gave 4,469: each commit of the spool
+takes three syncs, and holds at most one file of each connection.
+
+## 1,000 mixed files a second
+
+`sustained_load.py`. With syncs of 25 ms, a batch takes about half a second: three transactions, a journal entry, the content and the renames. Twelve jobs of 8 MiB then carry 200 of the 375 MB a second.
+
+| Directory store, idle | p99, s | By fifth of the run |
+| --- | --- | --- |
+| Jobs of 8 MiB, 12 s | 7.7 | 5.3, 7.3, 8.4, 8.0, 6.1 |
+| Jobs of 32 MiB, and 256 MiB more backlog before credit is withheld, 12 s | 2.6 | 2.7, 1.4, 0.56, 0.55, 0.53 |
+| And the three syncs of each tenant's first file run concurrently; another seed, 40 s | 0.77 | 0.94, 0.69, 0.66, 0.74, 0.71 |
+
+The price is up to 384 MiB in a store's running jobs instead of 96. My first run showed 0.13 s, because the library that delays the syncs was not loaded; the script now requires it.
+
+Two cases failed, both while the host withheld much CPU time, and were not repeated. Without `syncfs`, the p99 was 17 s, or 8.9 s with one round of syncs, and the ground used three times the CPU time.
+With MinIO and also a catalog whose syncs take 25 ms, it was 18 s. With a catalog in memory, MinIO gave 0.27 s.
+
+The scripts for the old design's cliffs pass (shared): 352 deliveries a second from S3, 967 files of 270 kB a second, 1,653 beside 1.7 GB of dirty pages, and 0.4 s for a small file behind a large one.
+After a store's return no file is left to drain, because the other store has taken them.
+
+## Thirty million releases
+
+`measure_large_catalog.py` fills 17 GB, which a ground node indexes at 39,000 releases a second. In place of a limit on memory, it drops the file from the page cache ten times a second.
+
+LARGE
+
+A later run put all rows into one session. The archive of that session read them at once, at 2.7 kB each, and the kernel killed the node at 82 GB. An hour's session at 1,000 files a second would need 10 GB.
+
+## What remains
+
+1. **Small files on a disk.** Measure ext4 with a journal and XFS on an idle machine first. Then try several staging directories for each tenant, which removes one of the two locks, and 128 connections.
+   A request for several files would free the intake from the number of connections, and from 0.3 ms of the client's and 0.4 ms of the satellite's CPU time for each.
+2. **Separate syncs.** Each batch starts 32 threads three times. A pool, or `sync_file_range` before the syncs, should help where `syncfs` is unusable: on NFS and Btrfs, or beside 256 MiB of dirty pages.
+   Repeat the two failed cases above on a quiet host.
+3. **A large catalog.** A checkpoint writes one random page for each file while it blocks all transactions. A page reads its rows one after another. PostgreSQL was not measured at this size.
+4. **Deliveries.** `deliver --follow` waits silently on a superseded catalog once no ground node uses that; a periodic check of the stores needs a lane of its own. A removal accepts a current backup of a store.
+   A kill between the start of an upload and its record leaves an empty upload. The backlog has no route.
+5. **The exported log** has neither cancellations nor later losses, and one damaged page needs the head's removal and a restart.
+6. **Commands** still use `documents`, with the limits of the old log, and a new log needs an SQL statement.
