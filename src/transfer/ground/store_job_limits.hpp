@@ -26,8 +26,7 @@ inline constexpr StoreJobLimits kDirectoryJobLimits{.whole_files = {.job_count =
                                                     .segment_job_count = 16,
                                                     .query_job_count = 2,
                                                     .query_batch_size = 32,
-                                                    .commit_job_count = 1,
-                                                    .exempt_backlog_bytes = 256 << 20};
+                                                    .commit_job_count = 1};
 
 /// For 10 Gbit/s or 2,700 small files a second, at 30 ms a request and 90 MB/s a connection.
 inline constexpr StoreJobLimits kRemoteJobLimits{.whole_files = {.job_count = 16,
