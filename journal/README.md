@@ -78,6 +78,7 @@ its paths; [the manual](../README.md#manual) describes today's. [`bugs`](bugs/) 
 - [SQL drivers, queries and delivery on the catalog](catalog-queries-and-delivery.md)
 - [The catalog's release protocol](catalog.md)
 - [A review of the catalog on real processes](catalog-review.md)
+- [The catalog as the default: its location, restarts, losses and stores](catalog-operations.md)
 - [One ledger](one-ledger.md)
 - [Migrating the stores of earlier versions](migration.md)
 - [Store format 2: verified bytes, proved publications and few requests](store-format-2.md)

@@ -24,7 +24,7 @@ catalog without looking at the store, or delivery state that a restore takes bac
 | 10 | An SQLite catalog inside a store on NFS, with two machines | By reading: both would use one log, whose index is shared through memory | The incarnation file names the boot ID of its holders. The test imitates the other machine |
 | 11 | `?password=a&sslpassword=b`, and a cursor that names another tenant | The second password was in the store's pointer, which tenants read. The cursor came back with the length of that tenant's log | Both are withheld |
 | 12 | `deliver --follow` starts during an outage | It exited | It repeats its whole start. A wait for the open alone lost the race with a node's recovery (`test_catalog_commands.py`) |
-| 13 | A damaged journal entry, and then the loss of the catalog | The rebuild omits its files without naming them, and `releases verify` passes | **Open** |
+| 13 | A damaged journal entry, and then the loss of the catalog | The rebuild omits its files without naming them, and `releases verify` passes | [Archives](catalog-operations.md#archives-and-losses) |
 
 For 1, the assertion of a session's head is not enough alone. The pin and the final transaction of a batch name the same entry, so a backup between them
 passes it. A counter of transactions fails too, if a restore falls between two that were prepared concurrently.
@@ -63,7 +63,7 @@ Not tried: power losses, hung stores, `fleet cancel` of products, and a restore 
 
 ## What remains
 
-Before the catalog becomes the default:
+[The next entry](catalog-operations.md) has closed 1, 2, 4 and 5, and most of 6. Before the catalog becomes the default:
 
 1. **Every restart of a one-machine site needs every store**, or an operator's `store skip`. The old design lost only that store's share. A clean shutdown could record that no transaction was lost.
 2. **The default location.** Inside a store, the catalog is lost, restored and filled together with it, and the manual's live backup with `tar` copies a database in use. Its log reached 41 MB after

@@ -89,6 +89,8 @@ journal, the ground took 2.6 ms a file: a fifth of all time went to spinning on 
 
 ## What remains
 
+[A later entry](catalog-operations.md) covers `store add`, `store retire` and archives.
+
 1. **Migration**, the default, and the deletion of `ground/ledger`. The new code still takes `Attempt`, `Upload` and the area names from `store/store_backend.hpp`,
    and the S3 listing exists twice. A migrated store needs an identity with the count 128 and a higher generation. `simulate-faults --catalog` omits the delivery and
    command trials. Many system tests of stores read the old files or messages, and need replacements.

@@ -1,6 +1,6 @@
 # The audit of operator mistakes fails under overload
 
-**Status.** Open, and not traced. It concerns stores without a catalog.
+**Status.** Ended with the ledger that it concerns. The same runs on the catalog found [three other faults](../catalog-operations.md#the-audit-of-mistakes-under-overload), which are fixed.
 
 **Symptom.** `test_promises_hold_after_mistakes` failed in one of five runs of the whole suite, with `reverted_state`; that history was not kept.
 With 24 copies of its run at once on 32 cores, about a third fail, also with the nodes of a541ae8:
@@ -23,5 +23,3 @@ Twenty further runs of a541ae8 had one `wrong_cancellation`. These counts cannot
 - The one `repeated_release` that was read followed `staging_deleted` and `ledger_partly_deleted` within 2 s.
 - Both `early_acknowledgement` histories have one file ID with two contents, released 0.2 to 0.3 s before a restore of the store, and then acknowledged
   to one of the two satellites. Whether the product or the checker's account of the restore is wrong is unknown.
-
-**Next step.** Run the same 24 copies against a catalog before it becomes the default, and keep each failing history.

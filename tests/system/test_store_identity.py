@@ -77,6 +77,7 @@ def test_node_without_its_store_directory_runs_until_it_appears(fleet: LocalFlee
 
 
 def test_station_avoids_new_ground_node_with_another_store(fleet: LocalFleet) -> None:
+    fleet.catalog = "sqlite"  # Another store leads to another catalog.
     fleet.add_chain()
     mount_point = fleet.directory / "mount-point"
     mount_point.mkdir()

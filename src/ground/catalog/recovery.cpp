@@ -267,7 +267,9 @@ Result<> Recovery::check_new_stores(const KnownStores& known, WallTime now) {
     return make_error(ErrorCode::Conflict,
                       "its catalog is {}, which is absent here, empty or another fleet's. All ground nodes must share "
                       "one catalog: on several machines, set store.catalog to a PostgreSQL URI. If that catalog is "
-                      "lost, an adoption rebuilds it",
+                      "lost, restore its backup. Otherwise an adoption rebuilds it, without the commands and the state "
+                      "of deliveries, "
+                      "which then need --since",
                       read_catalog_pointer(store).value_or(std::nullopt).value_or("unknown"));
   };
   const auto authorize_store = [&](std::size_t index) -> Result<> {

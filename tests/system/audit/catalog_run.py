@@ -127,7 +127,8 @@ class CatalogSite:
         def poll_condition() -> bool:
             nonlocal adoption_time
             self.start_delivery()
-            if not all("another catalog" in str(ground.get_faults()) for ground in self.grounds):
+            faults = [str(ground.get_faults()) for ground in self.grounds]
+            if not all("another catalog" in text or "an adoption rebuilds it" in text for text in faults):
                 adoption_time = time.monotonic() + 3
             elif time.monotonic() > adoption_time:
                 self.history.append(Event("fault", "required_adoption"))
