@@ -37,9 +37,11 @@ The price is that a receipt can precede the listing. A command first waits for t
 | A copy of the first store, given as the second, took its place, and was emptied instead | The first location of an ID counts |
 | An absent SQLite file gave the exit code of an unknown file ID | 4 instead of 5 |
 | After any restart, equal files with one name shared one copy | The catalog records the last epoch that may have followed a loss |
+| `--follow` exited if it started just before the store's creation, and a listing also if the catalog was down | They wait |
 | My own: a refused copy left its row before it was discarded, and stayed after a crash. The simulation found it | The row keeps the handle |
 
-The early confirmation of a cancellation, the lost command and the failed grants were no faults: the tests blocked or restored files that no longer matter.
+The early confirmation of a cancellation and the failed grants were no faults: the tests blocked files that no longer matter. The lost command is one, and is **open**. A backup since the
+database's last start is recovered without a refusal, and the journal has only the withdrawals. 0.3.0 refused such a store until its adoption.
 
 ## Where the tests went
 
@@ -52,7 +54,7 @@ Tests that are not listed keep their name, and at most read a row instead of a r
 | `adopted_store_delivers_…`, `adoption_queues_no_removed_file_…`, `read_error_during_an_adoption_…` | `restored_store_repeats_no_delivery_and_keeps_the_retries`. An adoption no longer rebuilds a queue |
 | `record_of_other_content_is_no_proof_of_a_copy` | `delivery_that_a_restore_has_lost_proves_no_copy_…` |
 | Three `…_during_a_restore_repeats_no_file` | One with three states, which removes and restores the catalog |
-| `member_that_the_ledger_has_lost_…`, `publication_is_remembered_…`, `usage_index_…`, `cancellation_is_unconfirmed_…`, `…_while_the_store_hangs`, `store_that_has_lost_a_command_or_…`, `command_repetition` | The same promise, with a lost row, a refusing trigger, emptied indexes, a held lock or a restore. `store_that_has_lost_a_command_of_an_outage_…` now expects the confirmation, since the catalog works |
+| `member_that_the_ledger_has_lost_…`, `publication_is_remembered_…`, `usage_index_…`, `cancellation_is_unconfirmed_…`, `…_while_the_store_hangs`, `store_that_has_lost_a_command_or_…` (now `restored_catalog_sends_no_command_…`), `command_repetition` | The same promise, with a lost row, a refusing trigger, emptied indexes, a held lock or a restore. `store_that_has_lost_a_command_of_an_outage_…` now expects the confirmation, since the catalog works |
 | `grant_covers_a_file_that_is_being_published` | Pauses a real node at three calls and two sizes; the paused case passes |
 | Two `revocation_…` without a store | The catalog dates those releases. The expected failure needs an unreadable catalog |
 | `store_that_vanishes_…[list]`, the two orders of equal names and product events | A listing reads no store, so `fetch` takes its place. The manual promises no order |

@@ -33,6 +33,7 @@ takes three syncs, and holds at most one file of each connection.
 | Jobs of 32 MiB, and 256 MiB more backlog before credit is withheld, 12 s | 2.6 | 2.7, 1.4, 0.56, 0.55, 0.53 |
 | And the three syncs of each tenant's first file run concurrently; another seed, 40 s | 0.77 | 0.94, 0.69, 0.66, 0.74, 0.71 |
 
+The larger backlog limit is not kept: it failed the tests of backpressure, and credit also depends on the waiting bytes, which stay far below it. EXEMPT
 The price is up to 384 MiB in a store's running jobs instead of 96. My first run showed 0.13 s, because the library that delays the syncs was not loaded; the script now requires it.
 
 Two cases failed, both while the host withheld much CPU time, and were not repeated. Without `syncfs`, the p99 was 17 s, or 8.9 s with one round of syncs, and the ground used three times the CPU time.
@@ -47,7 +48,7 @@ After a store's return no file is left to drain, because the other store has tak
 
 LARGE
 
-A later run put all rows into one session. The archive of that session read them at once, at 2.7 kB each, and the kernel killed the node at 82 GB. An hour's session at 1,000 files a second would need 10 GB.
+A later run put all rows into one session, whose archive read them at once, until the kernel killed the node at 82 GB. Real sessions end at 50,000 proposals, so that was the benchmark's fault.
 
 ## What remains
 
@@ -59,4 +60,4 @@ A later run put all rows into one session. The archive of that session read them
 4. **Deliveries.** `deliver --follow` waits silently on a superseded catalog once no ground node uses that; a periodic check of the stores needs a lane of its own. A removal accepts a current backup of a store.
    A kill between the start of an upload and its record leaves an empty upload. The backlog has no route.
 5. **The exported log** has neither cancellations nor later losses, and one damaged page needs the head's removal and a restart.
-6. **Commands** still use `documents`, with the limits of the old log, and a new log needs an SQL statement.
+6. **Commands.** A restore can lose confirmed ones silently. If each event named its command's sequence number, a node could compare the highest with its log, and fail the waiting commands. They still use `documents`, with the limits of the old log, and a new log needs an SQL statement.

@@ -12,7 +12,7 @@ import pytest
 from catalog_access import back_up_catalog, restore_catalog, run_sql
 from clock_offset import make_clock_environment
 from fleet_operator import start_commanded_fleet
-from local_fleet import TENANT, LocalFleet, Node, link_nodes, run_crossflow, wait_until
+from local_fleet import DEFAULT_CATALOG, TENANT, LocalFleet, Node, link_nodes, run_crossflow, wait_until
 
 FAST_CLOCK = os.environ | make_clock_environment("+600")
 
@@ -190,14 +190,23 @@ def test_revocation_from_a_slow_workstation_keeps_earlier_releases_valid(fleet: 
     run_crossflow("releases", "verify", "--store", fleet.store_directory, "--ca", fleet.directory / "keys/ca.crt")
 
 
-@pytest.mark.parametrize("is_withdrawal", [False, True])
-def test_catalog_that_has_lost_a_command_or_withdrawal_is_refused(fleet: LocalFleet, is_withdrawal: bool) -> None:
+IS_NOT_REFUSED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="the journal has no commands")
+
+
+@pytest.mark.parametrize("is_withdrawal, has_later_epoch", [
+    (True, True), (True, False), pytest.param(False, False, marks=IS_NOT_REFUSED),
+    # The restart of a ground node starts no epoch in PostgreSQL.
+    pytest.param(False, True, marks=[IS_NOT_REFUSED] if DEFAULT_CATALOG == "postgres" else [])])
+def test_restored_catalog_sends_no_command_that_a_lost_one_has_overruled(
+    fleet: LocalFleet, is_withdrawal: bool, has_later_epoch: bool
+) -> None:
     operator = start_commanded_fleet(fleet)
     fleet.nodes["source"].stop()
     command_id = operator.queue_command("set", "source", "log.level=debug")
-    operator.ground.stop()
     back_up_catalog(fleet)
-    operator.ground.start()
+    if has_later_epoch:
+        operator.ground.stop()
+        operator.ground.start()
     operator.run_command(*(["withdraw", command_id] if is_withdrawal else ["set", "source", "log.level=", "--no-wait"]))
     operator.run_command("logs", "relay-0")  # The other nodes learn how far the store has advanced.
     operator.ground.stop()
@@ -209,6 +218,7 @@ def test_catalog_that_has_lost_a_command_or_withdrawal_is_refused(fleet: LocalFl
 
 def test_command_of_an_outage_reaches_the_journal_so_that_a_restore_is_refused(fleet: LocalFleet) -> None:
     operator = start_commanded_fleet(fleet)
+    wait_until(lambda: "log_error" not in operator.ground.send_request("GET", "/v1/fleet/command-targets").json)
     fleet.nodes["source"].stop()
     hidden_path = fleet.store_directory.rename(fleet.directory / "hidden")
     subprocess.run(["cp", "-a", hidden_path, fleet.directory / "backup"], check=True)

@@ -135,6 +135,15 @@ def test_directory_that_is_not_a_store_is_reported_and_unchanged(tmp_path: Path)
     assert not list(tmp_path.iterdir())
 
 
+def test_follow_that_starts_before_the_ground_node_waits_for_its_store(fleet: LocalFleet) -> None:
+    source = fleet.add_chain()
+    command = [BINARY, "releases", "list", "--follow", "--store", fleet.store_directory, "--tenant", TENANT, "scene"]
+    with subprocess.Popen(command) as follower:
+        fleet.start_nodes()
+        source.send_files("--file-id", "scene", "-", input="pixels")
+    assert follower.returncode == 0
+
+
 def test_explicit_options_override_the_environment(chain: LocalFleet) -> None:
     deliver_file(chain, "image.tif")
     environment = os.environ | {"CROSSFLOW_STORE": str(chain.store_directory), "CROSSFLOW_TENANT": "other"}

@@ -12,6 +12,7 @@
 namespace crossflow {
 namespace {
 
+constexpr Duration kStoreCreationTimeout = 5s;
 constexpr int kHangWarningSeconds = 10;
 constexpr int kHangTimeoutSeconds = 60;
 /// A working disk can need minutes for a sync.
@@ -54,8 +55,13 @@ void add_api_options(CLI::App& command, ReleaseOptions& options) {
 using Runner = Result<> (*)(const CatalogAddress&, const ReleaseOptions&);
 
 Result<> run_command(Runner runner, const ReleaseOptions& options) {
-  ASSIGN_OR_RETURN(const CatalogAddress address, options.manifest_path ? CatalogAddress() : find_catalog(options));
-  return runner(address, options);
+  Result<CatalogAddress> address = options.manifest_path ? CatalogAddress() : find_catalog(options);
+  // A service may start together with the ground node that creates the store.
+  for (Duration waited{}; !address && options.should_follow && waited < kStoreCreationTimeout; waited += 100ms) {
+    std::this_thread::sleep_for(100ms);
+    address = find_catalog(options);
+  }
+  return address.and_then([&](const CatalogAddress& found) { return runner(found, options); });
 }
 
 }  // namespace

@@ -96,7 +96,13 @@ Result<> list_pages(ReleaseSource& source, ReleaseQuery query, const ReleaseOpti
 
 Result<> run_list_command(const CatalogAddress& address, const ReleaseOptions& options) {
   ASSIGN_OR_RETURN(ReleaseFilter filter, parse_filter(options));
-  ASSIGN_OR_RETURN(const auto source, open_release_source(address, options));
+  auto opened = open_release_source(address, options);
+  for (std::string last_warning; !opened && options.should_follow && opened.error().code == ErrorCode::Unavailable;) {
+    warn_about_retry(tl::make_unexpected(opened.error()), last_warning);
+    std::this_thread::sleep_for(kPollInterval);
+    opened = open_release_source(address, options);
+  }
+  ASSIGN_OR_RETURN(const auto source, std::move(opened));
   if (!options.is_json) print_release_header();
   if (!options.file_ids.empty()) return list_named_releases(*source, options);
   const bool is_log = options.cursor_path || options.should_follow;
