@@ -219,16 +219,26 @@ def test_files_flow_during_an_upgrade_and_the_rollback_of_a_relay(fleet: LocalFl
     assert not has_plaintext(relay)
 
 
-def test_file_is_delivered_after_all_private_keys_are_lost(fleet: LocalFleet) -> None:
+@pytest.mark.parametrize("rolled_back_name", [None, *(pytest.param(name, marks=needs_last_release) for name in ("relay-0", "station"))])
+def test_file_is_delivered_after_all_private_keys_are_lost(fleet: LocalFleet, rolled_back_name: str | None) -> None:
     fleet.add_chain(1, 100, delay_ms=5, loss=0.05)
     ground = fleet.nodes["ground"]
     fleet.start_nodes()
+
+    def erase_ground_keys() -> None:
+        ground.stop()
+        shutil.rmtree(fleet.directory / "ground/stream-keys")
+        ground.start()
+
     wait_until(lambda: read_public_keys(fleet))
-    first_keys = read_public_keys(fleet)
+    lost_keys = read_public_keys(fleet)
     assert (fleet.directory / "ground/stream-keys").stat().st_mode & 0o077 == 0
-    ground.stop()
-    shutil.rmtree(fleet.directory / "ground/stream-keys")
-    ground.start()
+    erase_ground_keys()  # The source's version then exceeds the first one of a ground node.
+    wait_until(lambda: read_public_keys(fleet) != lost_keys)
+    first_keys = read_public_keys(fleet)
+    if rolled_back_name:
+        restart_node(fleet.nodes[rolled_back_name], LAST_RELEASE_BINARY)  # It passes no keys on.
+    erase_ground_keys()
     deliver_file(fleet)
     assert read_public_keys(fleet) != first_keys
     assert not has_plaintext(fleet.nodes["station"])
@@ -257,6 +267,67 @@ def test_added_ground_node_gets_the_keys_and_a_revocation_replaces_them(fleet: L
     assert read_public_keys(fleet)[-32:] != first_keys[-32:]
     deliver_file(fleet, "after")
     assert not has_plaintext(fleet.nodes["station"])
+
+
+@needs_last_release
+def test_revocation_of_a_ground_node_replaces_the_installation_key(fleet: LocalFleet) -> None:
+    source = fleet.add_chain(0, 100)
+    station, ground = fleet.nodes["station"], fleet.nodes["ground"]
+    station.binary = LAST_RELEASE_BINARY  # The source then needs the installation key.
+    keys = fleet.directory / "keys"
+
+    def read_lines(name: str) -> list[str]:
+        return re.findall(r"Installation-Key: .*", (keys / name).read_text())
+
+    run_crossflow("keys", "issue", "--role", "ground", "--keys", keys, "stolen")
+    old_key_file = (keys / "ground.key").read_text()
+    ground.start()
+    for name, line_count in ("operator", 1), ("stolen", 2):
+        run_crossflow("keys", "revoke", name, "--keys", keys, "--socket", ground.socket_path)
+        assert len(set(read_lines("ca.crt"))) == len(set(read_lines("ca.key"))) == line_count
+    run_crossflow("keys", "issue", "--role", "ground", "--keys", keys, "later")
+    old_line, new_line = read_lines("ca.key")
+    assert read_lines("stolen.key") == [old_line]
+    assert set(read_lines("ground.key")) == set(read_lines("later.key")) == {old_line, new_line}
+    assert read_lines("station.key") == read_lines("source.key") == []
+
+    new_key_file = (keys / "ground.key").read_text()
+    (keys / "ground.key").write_text(old_key_file)
+    restart_node(ground, None)
+    wait_until(lambda: "lacks the last 'Installation-Key:' line" in json.dumps(ground.get_report()["faults"]))
+    (keys / "ground.key").write_text(new_key_file.replace(old_line, ""))  # Only the new key can then decrypt.
+    restart_node(ground, None)
+    station.start()
+    source.start()
+    deliver_file(fleet)
+    assert ground.get_report()["receiver"]["unknown_key_segments"] == 0
+    assert not has_plaintext(station)
+
+
+def test_file_is_delivered_after_every_key_file_is_damaged(fleet: LocalFleet) -> None:
+    fleet.add_chain(1, 100)
+    fleet.start_nodes()
+    wait_until(lambda: read_public_keys(fleet))
+    for node in fleet.nodes.values():
+        node.stop()
+    paths = list(fleet.directory.glob("*/stream-keys/*-keys.1"))
+    assert len(paths) == len(fleet.nodes) + 1
+    for path in paths:
+        path.write_bytes(path.read_bytes()[:-1])
+    fleet.start_nodes()
+    deliver_file(fleet)
+    assert not has_plaintext(fleet.nodes["station"])
+
+
+def test_node_makes_its_restored_keys_private(fleet: LocalFleet) -> None:
+    fleet.add_chain(0, 100)
+    fleet.start_nodes()
+    wait_until(lambda: read_public_keys(fleet))
+    for name in "source", "ground":
+        directory = fleet.directory / name / "stream-keys"
+        directory.chmod(0o755)
+        restart_node(fleet.nodes[name], None)
+        assert directory.stat().st_mode & 0o077 == 0
 
 
 def test_ground_node_refuses_a_key_file_without_the_installation_key(fleet: LocalFleet) -> None:

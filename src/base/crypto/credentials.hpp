@@ -9,7 +9,7 @@
 
 namespace crossflow {
 
-struct InstallationKey;
+struct InstallationKeys;
 
 /// A signature is valid only for the purpose that it was made for.
 enum class SignaturePurpose : std::uint8_t {
@@ -64,7 +64,7 @@ class Credentials : public SignatureVerifier {
   [[nodiscard]] virtual Result<OneWayKey> encapsulate_key(ByteView certificate, std::uint64_t seed) const = 0;
   /// A packet that the key opens is from the holder of `certificate`. The caller must reject a repeated encapsulation.
   [[nodiscard]] virtual Result<OneWayKey> decapsulate_key(ByteView certificate, ByteView encapsulation) const = 0;
-  [[nodiscard]] virtual const InstallationKey& get_installation_key() const = 0;
+  [[nodiscard]] virtual const InstallationKeys& get_installation_keys() const = 0;
   /// Fills `secret` with new key material. Only simulated credentials use `seed`, which differs for each call.
   virtual void generate_secret(MutableByteView secret, std::uint64_t seed) const = 0;
   /// Returns at most 72 bytes.

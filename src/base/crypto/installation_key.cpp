@@ -1,6 +1,9 @@
 #include "base/crypto/installation_key.hpp"
 
+#include <algorithm>
 #include <sstream>
+
+#include "base/crypto/secure_random.hpp"
 
 namespace crossflow {
 namespace {
@@ -8,31 +11,54 @@ namespace {
 constexpr std::string_view kLabel = "Installation-Key:";
 
 template <typename Key>
-Result<std::optional<Key>> find_key(const std::string& pem) {
+Result<std::vector<Key>> list_keys(const std::string& pem) {
+  std::vector<Key> keys;
   std::istringstream words(pem);
   for (std::string word; words >> word;) {
     if (word != kLabel) continue;
     words >> word;
-    if (const Result<Digest> key = parse_hex(word).and_then(to_digest)) return Key{*key};
-    return make_error(ErrorCode::InvalidArgument, "'{}' must be followed by 64 hexadecimal digits", kLabel);
+    const Result<Digest> key = parse_hex(word).and_then(to_digest);
+    if (!key) return make_error(ErrorCode::InvalidArgument, "'{}' must be followed by 64 hexadecimal digits", kLabel);
+    keys.push_back({*key});
   }
-  return std::nullopt;
+  return keys;
 }
+
+std::string format_line(ByteView key) { return fmt::format("{} {}\n", kLabel, to_hex(key)); }
 
 }  // namespace
 
-std::string format_installation_key(ByteView key) { return fmt::format("{} {}\n", kLabel, to_hex(key)); }
+std::string InstallationKeys::format_public_line() const {
+  return newest_public_key ? format_line(*newest_public_key) : "";
+}
 
-Result<InstallationKey> parse_installation_key(const std::string& ca_certificate_pem,
-                                               const std::string& private_key_pem) {
-  InstallationKey key;
-  ASSIGN_OR_RETURN(key.public_key, find_key<StreamPublicKey>(ca_certificate_pem));
-  ASSIGN_OR_RETURN(key.private_key, find_key<StreamPrivateKey>(private_key_pem));
-  if (key.public_key && !encapsulate_stream_secret({}, *key.public_key))
+std::string InstallationKeys::format_private_lines() const {
+  std::string lines;
+  for (const auto& [public_key, private_key] : private_keys) lines += format_line(private_key);
+  return lines;
+}
+
+InstallationKeys generate_installation_key() {
+  StreamPrivateKey private_key{};
+  fill_secure_random(private_key);
+  const StreamPublicKey public_key = derive_public_key(private_key);
+  return {public_key, {{public_key, private_key}}};
+}
+
+Result<InstallationKeys> parse_installation_keys(const std::string& ca_certificate_pem,
+                                                 const std::string& private_key_pem) {
+  ASSIGN_OR_RETURN(const auto public_keys, list_keys<StreamPublicKey>(ca_certificate_pem));
+  ASSIGN_OR_RETURN(const auto private_keys, list_keys<StreamPrivateKey>(private_key_pem));
+  InstallationKeys keys;
+  for (const StreamPrivateKey& key : private_keys) keys.private_keys[derive_public_key(key)] = key;
+  if (public_keys.empty()) return keys;
+  keys.newest_public_key = public_keys.back();
+  if (!encapsulate_stream_secret({}, public_keys.back()))
     return make_error(ErrorCode::InvalidArgument, "the CA file's '{}' is no valid X25519 key", kLabel);
-  if (key.public_key && key.private_key && derive_public_key(*key.private_key) != *key.public_key)
+  const auto has_private_key = [&](const StreamPublicKey& key) { return keys.private_keys.contains(key); };
+  if (!private_keys.empty() && std::ranges::none_of(public_keys, has_private_key))
     return make_error(ErrorCode::InvalidArgument, "the '{}' lines of the CA file and the key do not match", kLabel);
-  return key;
+  return keys;
 }
 
 }  // namespace crossflow

@@ -1,5 +1,6 @@
 // The key for which a satellite of a new fleet encrypts its streams until it has learned the ground's rotating keys. It
 // is a line after the PEM text of ca.crt, and of each ground node's private key. PEM readers ignore such lines.
+// The revocation of a ground node appends a newer one.
 #pragma once
 
 #include <optional>
@@ -8,15 +9,21 @@
 
 namespace crossflow {
 
-struct InstallationKey {
-  std::optional<StreamPublicKey> public_key;    ///< A CA of version 0.3.0 has none.
-  std::optional<StreamPrivateKey> private_key;  ///< Only a ground node has it.
+struct InstallationKeys {
+  std::optional<StreamPublicKey> newest_public_key;  ///< A CA of version 0.3.0 has none.
+  StreamPrivateKeys private_keys;                    ///< Only the CA and the ground nodes have any.
+
+  /// Also true if there is no public key.
+  [[nodiscard]] bool has_newest_private_key() const {
+    return !newest_public_key || private_keys.contains(*newest_public_key);
+  }
+  [[nodiscard]] std::string format_public_line() const;
+  [[nodiscard]] std::string format_private_lines() const;
 };
 
-/// Returns one line, with its newline. `key` is the public or the private key.
-std::string format_installation_key(ByteView key);
-/// Fails with InvalidArgument if a line is malformed, or if the two keys do not match.
-Result<InstallationKey> parse_installation_key(const std::string& ca_certificate_pem,
-                                               const std::string& private_key_pem);
+InstallationKeys generate_installation_key();
+/// Fails with InvalidArgument if a line is malformed, or if both files have lines and none of them match.
+Result<InstallationKeys> parse_installation_keys(const std::string& ca_certificate_pem,
+                                                 const std::string& private_key_pem);
 
 }  // namespace crossflow

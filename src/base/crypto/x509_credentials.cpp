@@ -37,17 +37,17 @@ class WithX509Verifier : public Interface {
 class X509Credentials final : public WithX509Verifier<Credentials> {
  public:
   X509Credentials(X509& ca_certificate, X509& certificate, OpensslPointer<EVP_PKEY> private_key, NodeIdentity identity,
-                  InstallationKey installation_key)
+                  InstallationKeys installation_keys)
       : WithX509Verifier(ca_certificate),
         identity_(std::move(identity)),
-        installation_key_(std::move(installation_key)),
+        installation_keys_(std::move(installation_keys)),
         certificate_(encode_certificate(certificate)),
         private_key_(std::move(private_key)),
         dtls_context_(make_dtls_context(certificate, *private_key_)) {}
 
   const NodeIdentity& get_identity() const override { return identity_; }
   ByteView get_certificate() const override { return certificate_; }
-  const InstallationKey& get_installation_key() const override { return installation_key_; }
+  const InstallationKeys& get_installation_keys() const override { return installation_keys_; }
 
   std::unique_ptr<Handshake> start_handshake(bool is_initiator, std::size_t max_datagram_bytes, std::uint64_t,
                                              TimePoint now) const override {
@@ -96,7 +96,7 @@ class X509Credentials final : public WithX509Verifier<Credentials> {
   }
 
   NodeIdentity identity_;
-  InstallationKey installation_key_;
+  InstallationKeys installation_keys_;
   Bytes certificate_;
   OpensslPointer<EVP_PKEY> private_key_;
   OpensslPointer<SSL_CTX> dtls_context_;
@@ -114,15 +114,15 @@ Result<std::unique_ptr<Credentials>> make_credentials(const PemCredentials& pem)
     return make_error(ErrorCode::InvalidArgument, "the certificate exceeds {} bytes", kMaxCertificateBytes);
   }
   ASSIGN_OR_RETURN(const RevocationTimes revocations, parse_revocations(pem.ca_certificate));
-  ASSIGN_OR_RETURN(InstallationKey installation_key, parse_installation_key(pem.ca_certificate, pem.private_key));
-  if (subject.identity.role == Role::Ground && !subject.is_operator && installation_key.public_key &&
-      !installation_key.private_key) {
+  ASSIGN_OR_RETURN(InstallationKeys installation_keys, parse_installation_keys(pem.ca_certificate, pem.private_key));
+  if (subject.identity.role == Role::Ground && !subject.is_operator && installation_keys.newest_public_key &&
+      installation_keys.private_keys.empty()) {
     return make_error(ErrorCode::InvalidArgument,
                       "the ground node's key lacks the 'Installation-Key:' line that the CA file has; issue the key "
                       "with this version, and copy the whole file");
   }
   auto credentials = std::make_unique<X509Credentials>(*ca_certificate, *certificate, std::move(private_key),
-                                                       std::move(subject.identity), std::move(installation_key));
+                                                       std::move(subject.identity), std::move(installation_keys));
   for (const auto& [id, time] : revocations) credentials->add_revoked(id);
   return credentials;
 }

@@ -114,6 +114,7 @@ Result<> StateDirectory::acquire_lock() {
   ASSIGN_OR_RETURN(lock_, std::move(lock));
   locked_identity_ = find_file_identity(path_);
   std::ignore = lock_->write_bytes(0, as_byte_view(kStateLockSignature));  // A full volume must not stop the node.
+  std::ignore = chmod((path_ + "/stream-keys").c_str(), S_IRWXU);  // A copy or a restore can have widened its mode.
   handle_adoption_request();
   has_expired_requests_ = false;
   if (is_new) {

@@ -30,7 +30,7 @@ StreamKeyReplica::StreamKeyReplica(const std::string& directory, const Credentia
       random_(seed) {
   const Result<> result = load_file();
   errors_.record_failure(result);
-  if (!result && credentials_.get_installation_key().public_key) replace_ephemeral_key();
+  if (!result && credentials_.get_installation_keys().newest_public_key) replace_ephemeral_key();
 }
 
 Result<> StreamKeyReplica::load_file() {
@@ -81,6 +81,12 @@ Result<> StreamKeyReplica::handle_update(PortIndex port, const fleet::StreamKeyU
   if (update.version() <= version_) return {};
   neighbor.needs_version |= !update.has_document();  // That requests the document.
   return update.has_document() ? merge_document(update.document()) : Result<>();
+}
+
+void StreamKeyReplica::handle_announcement(const std::string& document) {
+  if (document.empty() || document == document_) return;
+  errors_.record_failure(fleet::decode_message<fleet::SignedDocument>(as_byte_view(document))
+                             .and_then(std::bind_front(&StreamKeyReplica::merge_document, this)));
 }
 
 Result<> StreamKeyReplica::merge_document(const fleet::SignedDocument& document) {

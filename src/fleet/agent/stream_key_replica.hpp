@@ -36,12 +36,15 @@ class StreamKeyReplica {
 
   void handle_session_change(PortIndex port, bool is_up);
   Result<> handle_update(PortIndex port, const fleet::StreamKeyUpdate& update);
+  /// Takes the get_announcement() of a node that is no neighbor. Ignores an empty `document`.
+  void handle_announcement(const std::string& document);
   /// Replaces any other keys, unless only a stolen key can have made their version. Only a ground node may call it.
   void publish_keys(const AnnouncedKeys& keys, WallTime now);
   void poll(TimePoint now);
   [[nodiscard]] OptionalTime get_wake_time() const { return is_saving_ ? std::nullopt : save_time_; }
 
   [[nodiscard]] const std::optional<AnnouncedKeys>& get_keys() const { return keys_; }
+  [[nodiscard]] const std::string& get_announcement() const { return document_; }
   /// Satellites only. It changes with get_keys(), and is stored so that a restart continues the same streams.
   [[nodiscard]] const StreamPrivateKey& get_ephemeral_key() const { return ephemeral_key_; }
   /// True if the signer of get_keys() is not revoked.

@@ -44,7 +44,7 @@ void sign_certificate(X509& certificate, const X509& issuer, EVP_PKEY& issuer_ke
 struct CertificateAuthority::State {
   OpensslPointer<X509> certificate;
   OpensslPointer<EVP_PKEY> private_key;
-  std::optional<StreamPrivateKey> installation_key;
+  InstallationKeys installation_keys;
 };
 
 CertificateAuthority CertificateAuthority::create() {
@@ -55,9 +55,8 @@ CertificateAuthority CertificateAuthority::create() {
   add_extension(*certificate, NID_basic_constraints, "critical,CA:TRUE,pathlen:0");
   add_extension(*certificate, NID_key_usage, "critical,keyCertSign");
   sign_certificate(*certificate, *certificate, *key);
-  StreamPrivateKey installation_key{};
-  fill_secure_random(installation_key);
-  return CertificateAuthority(std::make_shared<State>(State{std::move(certificate), std::move(key), installation_key}));
+  return CertificateAuthority(
+      std::make_shared<State>(State{std::move(certificate), std::move(key), generate_installation_key()}));
 }
 
 Result<CertificateAuthority> CertificateAuthority::parse(std::string_view certificate_pem,
@@ -68,12 +67,14 @@ Result<CertificateAuthority> CertificateAuthority::parse(std::string_view certif
   if (X509_check_ca(certificate.get()) == 0) {
     return make_error(ErrorCode::InvalidArgument, "the certificate is not a CA certificate");
   }
-  ASSIGN_OR_RETURN(const InstallationKey installation_key,
-                   parse_installation_key(std::string(certificate_pem), std::string(private_key_pem)));
-  if (installation_key.public_key.has_value() != installation_key.private_key.has_value())
-    return make_error(ErrorCode::InvalidArgument, "only one of the CA's two files has an 'Installation-Key:' line");
+  ASSIGN_OR_RETURN(const InstallationKeys installation_keys,
+                   parse_installation_keys(std::string(certificate_pem), std::string(private_key_pem)));
+  if (installation_keys.newest_public_key ? !installation_keys.has_newest_private_key()
+                                          : !installation_keys.private_keys.empty())
+    return make_error(ErrorCode::InvalidArgument,
+                      "one of the CA's two files lacks an 'Installation-Key:' line of the other");
   return CertificateAuthority(
-      std::make_shared<State>(State{std::move(certificate), std::move(key), installation_key.private_key}));
+      std::make_shared<State>(State{std::move(certificate), std::move(key), installation_keys}));
 }
 
 Result<PemCredentials> CertificateAuthority::issue_credentials(const CertificateSubject& subject) const {
@@ -95,17 +96,19 @@ Result<std::string> CertificateAuthority::issue_certificate(const CertificateSub
 
 std::string CertificateAuthority::get_key_suffix(const CertificateSubject& subject) const {
   const bool is_ground_node = subject.identity.role == Role::Ground && !subject.is_operator;
-  return is_ground_node && state_->installation_key ? format_installation_key(*state_->installation_key) : "";
+  return is_ground_node ? state_->installation_keys.format_private_lines() : "";
+}
+
+bool CertificateAuthority::has_installation_key() const {
+  return state_->installation_keys.newest_public_key.has_value();
 }
 
 std::string CertificateAuthority::get_certificate_pem() const {
-  const std::optional<StreamPrivateKey>& key = state_->installation_key;
-  return format_certificate_pem(*state_->certificate) + (key ? format_installation_key(derive_public_key(*key)) : "");
+  return format_certificate_pem(*state_->certificate) + state_->installation_keys.format_public_line();
 }
 
 std::string CertificateAuthority::get_private_key_pem() const {
-  const std::optional<StreamPrivateKey>& key = state_->installation_key;
-  return format_private_key_pem(*state_->private_key) + (key ? format_installation_key(*key) : "");
+  return format_private_key_pem(*state_->private_key) + state_->installation_keys.format_private_lines();
 }
 
 }  // namespace crossflow

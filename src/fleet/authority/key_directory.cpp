@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "base/core/posix.hpp"
+#include "base/crypto/installation_key.hpp"
 #include "base/crypto/key_generation.hpp"
 #include "base/crypto/pem_file.hpp"
 #include "base/crypto/revocation_list.hpp"
@@ -44,6 +45,17 @@ Result<> write_new_file(const path& file, std::string_view text, mode_t mode, Du
   const auto error = make_file_error("write", file, errno);
   ::unlink(file.c_str());
   return error;
+}
+
+/// `text` is the current content of `file`.
+Result<> append_line(const path& file, const std::string& text, std::string line) {
+  if (!text.ends_with('\n')) line.insert(0, "\n");
+  const FileDescriptor descriptor(::open(file.c_str(), O_WRONLY | O_APPEND | O_CLOEXEC));
+  if (descriptor) errno = ENOSPC;  // The cause of a short write.
+  if (descriptor && ::write(descriptor.get(), line.data(), line.size()) == std::ssize(line) &&
+      ::fsync(descriptor.get()) == 0)
+    return {};
+  return make_file_error("record the published revocation in", file, errno);
 }
 
 Result<> sync_directory(const path& directory, Durability durability) {
@@ -191,13 +203,30 @@ Result<> KeyDirectory::record_revocation(const NodeIdentity& identity, WallTime 
   ASSIGN_OR_RETURN(const std::string text, read_certificate_file(file));
   ASSIGN_OR_RETURN(const RevocationTimes revocations, parse_revocations(text));
   if (revocations.contains(identity.id)) return {};
-  const std::string line = (text.ends_with('\n') ? "" : "\n") + format_revocation(identity, now);
-  const FileDescriptor descriptor(::open(file.c_str(), O_WRONLY | O_APPEND | O_CLOEXEC));
-  if (descriptor) errno = ENOSPC;  // The cause of a short write.
-  if (descriptor && ::write(descriptor.get(), line.data(), line.size()) == std::ssize(line) &&
-      ::fsync(descriptor.get()) == 0)
-    return {};
-  return make_file_error("add the published revocation to", file, errno);
+  return append_line(file, text, format_revocation(identity, now));
+}
+
+Result<bool> KeyDirectory::replace_installation_key() const {
+  if (!authority_.has_installation_key()) return false;
+  const CredentialFiles authority_files = get_credential_files(directory_, kAuthorityName);
+  std::vector<path> private_files{authority_files.private_key};
+  ASSIGN_OR_RETURN(const std::vector<IssuedKey> issued, list_issued_keys(directory_));
+  for (const auto& [subject, is_revoked] : issued) {
+    if (is_revoked || authority_.get_key_suffix(subject).empty()) continue;
+    // The files may have moved to their node, or belong to a later subject of that name.
+    const CredentialFiles files = get_credential_files(directory_, subject.identity.name);
+    const auto credentials = load_credentials(files);
+    if (credentials && (*credentials)->get_identity().id == subject.identity.id)
+      private_files.push_back(files.private_key);
+  }
+  const InstallationKeys key = generate_installation_key();
+  for (const path& file : private_files) {
+    ASSIGN_OR_RETURN(const std::string text, read_private_key_file(file));
+    RETURN_IF_ERROR(append_line(file, text, key.format_private_lines()));
+  }
+  ASSIGN_OR_RETURN(const std::string text, read_certificate_file(authority_files.certificate));
+  RETURN_IF_ERROR(append_line(authority_files.certificate, text, key.format_public_line()));
+  return true;
 }
 
 }  // namespace crossflow

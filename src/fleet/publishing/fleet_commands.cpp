@@ -291,6 +291,17 @@ Result<> publish_revocations(const FleetOptions& options, std::span<const std::s
   fmt::print(
       stderr,
       "crossflow: note: ca.crt now lists this; give the new file to tenants and to each node that you install\n");
+  const auto is_revoked_ground_node = [&](const CertificateSubject& subject) {
+    return !subject.is_operator && ground_ids.contains(subject.identity.id);
+  };
+  if (std::ranges::any_of(issued, is_revoked_ground_node)) {
+    ASSIGN_OR_RETURN(const bool is_replaced, keys.replace_installation_key());
+    if (is_replaced) {
+      fmt::print(stderr,
+                 "crossflow: note: ca.crt has a new installation key; before a satellite gets that file, install "
+                 "each ground node's updated NAME.key, or append the last line of ca.key to its key\n");
+    }
+  }
   for (const PublishedSetting& published : *affected) print_setting("Kept, please review:", published.setting);
   if (plan_signer_id && revoked_names.contains(*plan_signer_id)) {
     fmt::print(

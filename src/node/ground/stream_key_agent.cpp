@@ -45,6 +45,7 @@ StreamKeyAgent::StreamKeyAgent(const NodeSettings& settings, const NodeEnvironme
 StreamKeyAgent::~StreamKeyAgent() = default;
 
 void StreamKeyAgent::poll(TimePoint now, WallTime wall_time) {
+  replica_.handle_announcement(receiver_.take_key_announcement());
   const std::optional<AnnouncedKeys>& keys = replica_.get_keys();
   const bool has_keys = !keys || (held_keys_.contains(keys->daily_key) && held_keys_.contains(keys->reserve_key));
   shortage_time_ = has_keys ? std::nullopt : get_earliest(shortage_time_, now);
@@ -74,6 +75,7 @@ void StreamKeyAgent::finish_refresh(const Outcome& outcome, const std::optional<
   update_receiver(/*is_complete=*/keys.has_value(), now);
   if (keys && replica_.get_keys() == earlier_keys && (earlier_keys != keys || !replica_.is_valid()))
     replica_.publish_keys(*keys, wall_time);
+  receiver_.set_key_announcement(replica_.get_announcement());
 
   const Result<>& result = outcome.refresh ? outcome.save : outcome.refresh;
   first_error_time_ = result ? std::nullopt : get_earliest(first_error_time_, now);
@@ -83,8 +85,8 @@ void StreamKeyAgent::finish_refresh(const Outcome& outcome, const std::optional<
 
 void StreamKeyAgent::update_receiver(bool is_complete, TimePoint now) {
   StreamPrivateKeys keys = store_->get_private_keys();
-  const auto& [public_key, private_key] = credentials_.get_installation_key();
-  if (public_key && private_key) keys[*public_key] = *private_key;
+  const StreamPrivateKeys& installation_keys = credentials_.get_installation_keys().private_keys;
+  keys.insert(installation_keys.begin(), installation_keys.end());
   held_keys_.clear();
   for (const auto& entry : keys) held_keys_.insert(entry.first);
   receiver_.set_stream_keys(keys, is_complete, now);
@@ -92,6 +94,9 @@ void StreamKeyAgent::update_receiver(bool is_complete, TimePoint now) {
 
 void StreamKeyAgent::add_faults(std::vector<ComponentFault>& faults) const {
   if (fault_) faults.push_back({"keys", "cannot rotate or store the stream keys: " + *fault_});
+  if (!credentials_.get_installation_keys().has_newest_private_key())
+    faults.push_back(
+        {"keys", "this node's key file lacks the last 'Installation-Key:' line of ca.key; add it, and restart"});
 }
 
 }  // namespace crossflow

@@ -170,6 +170,11 @@ Result<> StreamKeyStore::read_ring(TimePoint now) {
   is_row_current_ = ring && ring->version() >= ring_.version();
   if (!is_row_current_) return {};
   for (const NodeId id : ring_.holder_ids()) add_holder(*ring, id);
+  // If a slow clock moves each period's start back, every other node would otherwise rotate once, and erase all keys.
+  if (ring_.has_daily() && ring->daily().period_number() != ring_.daily().period_number())
+    earliest_rotation_times_[0] = now + period_ / 2;
+  if (ring_.has_reserve() && ring->reserve().period_number() != ring_.reserve().period_number())
+    earliest_rotation_times_[1] = now + kReservePeriodCount * period_ / 2;
   adopt_ring(std::move(*ring), now);
   return {};
 }

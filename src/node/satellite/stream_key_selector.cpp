@@ -8,7 +8,7 @@
 namespace crossflow {
 
 void StreamKeySelector::poll(TimePoint now, WallTime wall_time) {
-  std::optional<StreamPublicKey> ground_key = credentials_.get_installation_key().public_key;
+  std::optional<StreamPublicKey> ground_key = credentials_.get_installation_keys().newest_public_key;
   StreamKeyKind kind = StreamKeyKind::Installation;
   if (const std::optional<AnnouncedKeys>& keys = replica_.get_keys()) {
     kind = wall_time < keys->daily_expiry ? StreamKeyKind::Daily : StreamKeyKind::Reserve;
@@ -23,6 +23,13 @@ void StreamKeySelector::poll(TimePoint now, WallTime wall_time) {
   if (!sealer) return;
   kind_ = kind;
   sender_.set_stream_sealer(std::move(*sealer), now);
+}
+
+void StreamKeySelector::exchange_announcements() {
+  const std::string document = sender_.take_key_announcement();
+  if (document.empty()) return;
+  replica_.handle_announcement(document);
+  if (replica_.get_announcement() != document) sender_.send_key_announcement(replica_.get_announcement());
 }
 
 }  // namespace crossflow

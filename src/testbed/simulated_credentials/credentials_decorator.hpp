@@ -11,7 +11,7 @@ class CredentialsDecorator : public Credentials {
 
   const NodeIdentity& get_identity() const override { return inner_->get_identity(); }
   ByteView get_certificate() const override { return inner_->get_certificate(); }
-  const InstallationKey& get_installation_key() const override { return inner_->get_installation_key(); }
+  const InstallationKeys& get_installation_keys() const override { return inner_->get_installation_keys(); }
   void generate_secret(MutableByteView secret, std::uint64_t seed) const override {
     inner_->generate_secret(secret, seed);
   }

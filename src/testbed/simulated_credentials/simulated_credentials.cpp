@@ -171,11 +171,11 @@ class SimulatedCredentials final : public Credentials {
     if (!options.has_installation_key) return;
     static const StreamPrivateKey kPrivateKey{{1, 2, 3}};
     static const StreamPublicKey kPublicKey = derive_public_key(kPrivateKey);
-    installation_key_.public_key = kPublicKey;
-    if (identity_.role == Role::Ground) installation_key_.private_key = kPrivateKey;
+    installation_keys_.newest_public_key = kPublicKey;
+    if (identity_.role == Role::Ground) installation_keys_.private_keys[kPublicKey] = kPrivateKey;
   }
 
-  const InstallationKey& get_installation_key() const override { return installation_key_; }
+  const InstallationKeys& get_installation_keys() const override { return installation_keys_; }
   const NodeIdentity& get_identity() const override { return identity_; }
   ByteView get_certificate() const override { return certificate_; }
 
@@ -226,7 +226,7 @@ class SimulatedCredentials final : public Credentials {
   bool has_payload_;
   CertificateRecord record_;
   Bytes certificate_;
-  InstallationKey installation_key_;
+  InstallationKeys installation_keys_;
 };
 
 }  // namespace

@@ -22,6 +22,7 @@ class FinishedStreams {
     std::weak_ptr<const StreamAssembly> space_waiter;  ///< A deferral lasts at least as long as this segment.
     bool defers_file = false;
     bool has_outcome = false;
+    bool is_key_unknown = false;
   };
 
   [[nodiscard]] const Record* find_record(std::uint64_t stream_id, TimePoint now) const {

@@ -176,6 +176,7 @@ class Receiver::Implementation final : public StoreListener {
   Result<> handle_query(NodeId source, ByteView payload, TimePoint now) {
     ASSIGN_OR_RETURN(const auto query, parse_protobuf<status_format::Query>(payload));
     if (query.needs_certificate()) outbox_.request_certificate(source);
+    if (!query.key_announcement().empty()) received_key_announcement_ = query.key_announcement();
     if (query.has_stream()) answer_stream_query(source, query.query_id(), query.stream(), now);
     if (query.has_file()) {
       FileKey key{query.file().tenant(), query.file().file_id()};
@@ -210,11 +211,13 @@ class Receiver::Implementation final : public StoreListener {
                            TimePoint now) {
     status_format::StreamReport report;
     report.set_query_id(query_id);
+    std::string key_announcement;
     if (const FinishedStreams::Record* record = finished_.find_record(query.stream_id(), now)) {
       if (record->receipt_entry) return outbox_.add_receipt_entry(source, *record->receipt_entry);
       if (record->defers_file) return outbox_.add_deferral(source, query_id);
       report.set_state(record->state);
       report.set_has_outcome(record->has_outcome);
+      if (record->is_key_unknown) key_announcement = key_announcement_;
     } else if (AssemblyTable::Entry* entry = assemblies_.find_entry(query.stream_id())) {
       entry->activity_time = now;
       entry->is_queried = true;
@@ -229,7 +232,7 @@ class Receiver::Implementation final : public StoreListener {
         entry->assembly->write_ranks(query.needs_original_masks(), report);
       }
     }
-    outbox_.add_stream_report(source, query.stream_id(), std::move(report));
+    outbox_.add_stream_report(source, query.stream_id(), std::move(report), key_announcement);
   }
 
   [[nodiscard]] std::vector<std::uint64_t> list_streams(const DeliveryKey& key, std::uint64_t upload_id) const {
@@ -261,7 +264,7 @@ class Receiver::Implementation final : public StoreListener {
       streams_awaiting_key_[stream_id] = is_complete;
       if (!is_complete || !is_overdue) continue;
       ++counters_.unknown_key_segments;
-      finish_stream(stream_id, {status_format::CORRUPT});
+      finish_stream(stream_id, {.state = status_format::CORRUPT, .is_key_unknown = true});
     }
   }
 
@@ -281,6 +284,8 @@ class Receiver::Implementation final : public StoreListener {
   std::shared_ptr<const FleetPolicy> policy_ = std::make_shared<FleetPolicy>();
   ReceiverCounters counters_;
   StreamOpener opener_;
+  std::string key_announcement_;
+  std::string received_key_announcement_;
   std::map<std::uint64_t, bool> streams_awaiting_key_;  ///< True once a complete set of keys has lacked the key.
   AssemblyTable assemblies_;
   FinishedStreams finished_;
@@ -307,6 +312,10 @@ void Receiver::set_isolated(bool is_isolated) { implementation_->scheduler_.set_
 void Receiver::set_stream_keys(const StreamPrivateKeys& keys, bool is_complete, TimePoint now) {
   implementation_->set_stream_keys(keys, is_complete, now);
 }
+
+void Receiver::set_key_announcement(const std::string& document) { implementation_->key_announcement_ = document; }
+
+std::string Receiver::take_key_announcement() { return std::exchange(implementation_->received_key_announcement_, {}); }
 
 void Receiver::handle_batch(SymbolBatch batch, TimePoint now) {
   const std::size_t symbol_count = batch.get_symbol_count();

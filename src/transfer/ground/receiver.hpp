@@ -90,6 +90,10 @@ class Receiver {
   /// Replaces the keys that decrypt streams. A stream with another key waits. If `is_complete`, no further key is
   /// expected, and the streams that have waited since the previous such call are rejected.
   void set_stream_keys(const StreamPrivateKeys& keys, bool is_complete, TimePoint now);
+  /// The source of a stream that is rejected for its key gets `document`.
+  void set_key_announcement(const std::string& document);
+  /// Returns the unverified stream keys that a source has sent since the previous call, or an empty string.
+  std::string take_key_announcement();
   void handle_batch(SymbolBatch batch, TimePoint now);
   /// `payloads` are those of one GroundRequest that a station has assigned to this node.
   void handle_queries(const ReturnRoute& route, std::vector<Bytes> payloads, TimePoint now);

@@ -39,8 +39,10 @@ void ReplyOutbox::request_certificate(NodeId source) {
   sources_[source].receipts_in_flight = {};
 }
 
-void ReplyOutbox::add_stream_report(NodeId source, std::uint64_t stream_id, status_format::StreamReport report) {
+void ReplyOutbox::add_stream_report(NodeId source, std::uint64_t stream_id, status_format::StreamReport report,
+                                    const std::string& key_announcement) {
   status_format::Reply reply;
+  if (!key_announcement.empty()) reply.set_key_announcement(key_announcement);
   *reply.add_streams() = std::move(report);
   add_report(source, stream_id, std::move(reply));
 }

@@ -25,7 +25,8 @@ class ReplyOutbox {
   /// Attaches this node's certificate to the next receipt for `source`.
   void request_certificate(NodeId source);
   /// Each of these three replaces an unsent answer about the same stream or file.
-  void add_stream_report(NodeId source, std::uint64_t stream_id, status_format::StreamReport report);
+  void add_stream_report(NodeId source, std::uint64_t stream_id, status_format::StreamReport report,
+                         const std::string& key_announcement = {});
   void add_file_report(NodeId source, const DeliveryKey& key, status_format::FileReport report);
   /// Without a route, a bounded number of entries wait for one.
   void add_receipt_entry(NodeId source, const ReceiptEntry& entry);

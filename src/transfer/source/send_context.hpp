@@ -20,8 +20,10 @@ struct SendContext {
       settings.make_baseline_coding != nullptr ? settings.make_baseline_coding() : std::make_unique<SourceCoding>();
   SenderCounters counters;
   std::shared_ptr<const StreamSealer> sealer;  ///< For new streams. May be null.
-  std::size_t buffered_symbols = 0;            ///< Read or being read, and not yet taken.
-  std::uint64_t manifest_memory_bytes = 0;     ///< Of all open files.
+  std::string received_key_announcement;
+  std::string unsent_key_announcement;
+  std::size_t buffered_symbols = 0;         ///< Read or being read, and not yet taken.
+  std::uint64_t manifest_memory_bytes = 0;  ///< Of all open files.
   TimePoint last_batch_time = TimePoint::min();
   TimePoint busy_start;  ///< The time of the first batch after a pause, such as that between two contacts.
 

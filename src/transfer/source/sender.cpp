@@ -222,6 +222,8 @@ class SpoolSender final : public Sender, private TransferListener {
       if (transfer->file && transfer->file->reopen_unsent_streams(now)) on_changed(*transfer, now);
     }
   }
+  std::string take_key_announcement() override { return std::exchange(context_.received_key_announcement, {}); }
+  void send_key_announcement(const std::string& document) override { context_.unsent_key_announcement = document; }
   void set_wall_clock(WallClock wall_clock) override { context_.settings.wall_clock = wall_clock; }
   void set_path_available(bool is_available, TimePoint now) override {
     exchange_.set_path_available(is_available, now);

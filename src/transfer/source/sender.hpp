@@ -107,6 +107,10 @@ class Sender : public FlowSource {
   virtual void set_state_listener(StateListener listener) = 0;
   /// Encrypts each stream of which nothing has left yet.
   virtual void set_stream_sealer(std::shared_ptr<const StreamSealer> sealer, TimePoint now) = 0;
+  /// Returns the unverified stream keys of the latest reply, or an empty string.
+  virtual std::string take_key_announcement() = 0;
+  /// Adds `document` to the next query.
+  virtual void send_key_announcement(const std::string& document) = 0;
   virtual void set_wall_clock(WallClock wall_clock) = 0;
   /// Initially false. Without a path, the sender makes no request. Cheap if the value is unchanged.
   virtual void set_path_available(bool is_available, TimePoint now) = 0;

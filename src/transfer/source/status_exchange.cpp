@@ -150,6 +150,8 @@ void StatusExchange::set_query_time(Transfer& transfer, OptionalTime time) {
 GroundQuery StatusExchange::encode_query(status_format::Query& query, GroundAddress destination) const {
   query.set_needs_certificate(certificates_.empty() ||
                               (destination.is_node_id && missing_certificates_.contains(destination.value)));
+  if (!context_.unsent_key_announcement.empty())
+    query.set_key_announcement(std::exchange(context_.unsent_key_announcement, {}));
   return {destination, encode_protobuf(query)};
 }
 
@@ -186,6 +188,7 @@ Result<> StatusExchange::dispatch_reply(ByteView payload, TimePoint now) {
   request_credit_bytes_ = std::max(request_credit_bytes_, kRequestBytesPerReplyByte * payload.size());
   receipt_backlog_end_time_ = now + std::min<Duration>(reply.receipt_backlog_seconds() * 1s, kQueryLifetime);
   update_ground_condition(reply, now);
+  context_.received_key_announcement = reply.key_announcement();
   // A failed store may not have applied the aborts, so two more follow its last report.
   if (reply.is_store_down() || reply.deferred_query_ids_size() > 0) {
     for (auto& [time, upload] : aborts_) upload.sent_count = std::min(upload.sent_count, std::size(kAbortDelays) - 2);

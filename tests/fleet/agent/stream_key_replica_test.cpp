@@ -68,6 +68,15 @@ TEST_F(StreamKeyReplicaTest, StationCanNeitherSignKeysNorReplayOlderOnes) {
   EXPECT_EQ(replica->get_keys().value().daily_key[0], 2);
 }
 
+TEST_F(StreamKeyReplicaTest, AnnouncementInAReplyNeedsAGroundNodesSignatureAndAHigherVersion) {
+  start_node(Role::Satellite);
+  replica->handle_announcement(make_update(ground, 2, 2).document().SerializeAsString());
+  replica->handle_announcement(make_update({3, Role::Station, "station"}, 9, 9).document().SerializeAsString());
+  replica->handle_announcement(make_update(ground, 1, 1).document().SerializeAsString());
+  replica->handle_announcement("malformed");
+  EXPECT_EQ(replica->get_keys().value().daily_key[0], 2);
+}
+
 TEST_F(StreamKeyReplicaTest, EphemeralKeySurvivesARestartAndChangesWithTheKeys) {
   start_node(Role::Satellite);
   std::set<StreamPrivateKey> ephemeral_keys;

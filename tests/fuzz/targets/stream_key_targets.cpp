@@ -25,7 +25,8 @@ bool open_envelope(ByteView envelope) {
 }
 
 bool parse_key_lines(std::string_view text) {
-  return parse_installation_key(std::string(text.substr(0, text.size() / 2)), std::string(text.substr(text.size() / 2)))
+  return parse_installation_keys(std::string(text.substr(0, text.size() / 2)),
+                                 std::string(text.substr(text.size() / 2)))
       .has_value();
 }
 
@@ -79,9 +80,9 @@ void add_stream_key_targets(FuzzTargets& targets) {
   targets.push_back({"stream_envelope",
                      {require_value(StreamSealer::create({{0, 2}}, public_key))->seal_envelope(kMessage)},
                      open_envelope});
-  targets.push_back(make_text_target("installation_key",
-                                     {format_installation_key(public_key) + format_installation_key(kGroundKey)},
-                                     parse_key_lines));
+  const InstallationKeys keys{public_key, {{public_key, kGroundKey}}};
+  targets.push_back(
+      make_text_target("installation_key", {keys.format_public_line() + keys.format_private_lines()}, parse_key_lines));
   targets.push_back(make_script_target("stream_key_ring", /*max_skip_count=*/3, run_ring_script));
 }
 

@@ -232,6 +232,22 @@ TEST_F(StreamKeyStoreTest, ConcurrentRotationsYieldOne) {
   EXPECT_TRUE(first.has_key(old_keys.daily_key));
 }
 
+TEST_F(StreamKeyStoreTest, SlowClockCausesOneRotationInHalfAPeriodWhateverTheNodeCount) {
+  for (int index = 0; index < 4; ++index) add_ground();
+  Ground& slow = add_ground();
+  refresh_after(0s);
+  slow.is_running = false;
+  const AnnouncedKeys old_keys = slow.get_announced_keys();
+  for (int hour = 0; hour < 12; ++hour, now += 1h) {
+    for (Ground& ground : grounds) {
+      ASSERT_TRUE(slow.store->refresh_keys(now, WallTime()));
+      if (ground.is_running) refresh_ground(ground);
+    }
+  }
+  EXPECT_TRUE(grounds[0].has_key(old_keys.daily_key));
+  EXPECT_TRUE(grounds[0].has_key(old_keys.reserve_key));
+}
+
 TEST_F(StreamKeyStoreTest, FastClockRotatesOnlyOnceInHalfAPeriod) {
   Ground& ground = add_ground();
   Ground& fast = add_ground();
