@@ -382,7 +382,11 @@ paths:
           description: The nodes. One whose key is revoked is omitted.
           content:
             application/json:
-              schema: { type: object, properties: { nodes: { type: array, items: { $ref: "#/components/schemas/FleetNode" } } } }
+              schema:
+                type: object
+                properties:
+                  nodes: { type: array, items: { $ref: "#/components/schemas/FleetNode" } }
+                  split_domains: { type: array, items: { type: string }, description: Those that only other domains connect. }
         default: { $ref: "#/components/responses/Error" }
   /v1/fleet/nodes/{name}:
     parameters:

@@ -75,6 +75,14 @@ def test_terminals_are_in_one_link_at_a_time_and_more_stations_change_only_downl
     assert {node["domain"] for node in base["nodes"]} == {"domain-00", "domain-01", ""}
 
 
+def test_domains_of_long_planes_keep_most_crosslinks_inside(tmp_path):
+    tables = generate_tables(tmp_path / "fleet", "--walker", "70:600/10/1", "--duration", 60, "--random-stations", 2)
+    domains = {node["node"]: node["domain"] for node in tables["nodes"] if node["domain"]}
+    crosslinks = [(link["node_a"], link["node_b"]) for link in tables["links"] if link["node_b"] in domains]
+    assert len(set(domains.values())) == 10
+    assert sum(domains[first] == domains[second] for first, second in crosslinks) > 0.75 * len(crosslinks)
+
+
 def test_station_sees_the_satellite_that_sidereal_time_puts_overhead(tmp_path):
     # At J2000 the Greenwich sidereal angle is 280.46 degrees, so the equinox is over 79.54 degrees east.
     (tmp_path / "orbits").write_text(make_tle_text())

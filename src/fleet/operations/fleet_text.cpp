@@ -116,7 +116,14 @@ std::string format_links(const Json& links) {
 
 }  // namespace
 
-std::string format_fleet_nodes(const Json& response) { return format_node_table(response.at("nodes")); }
+std::string format_fleet_nodes(const Json& response) {
+  std::string text = format_node_table(response.at("nodes"));
+  for (const Json& domain : response.value("split_domains", Json::array())) {
+    text += mask_control_characters("WARNING domain " + domain.get<std::string>()) +
+            ": its own crosslinks do not connect it. If that lasts, give neighbors the same domain\n";
+  }
+  return text;
+}
 
 std::string format_fleet_node(const Json& node) {
   std::string text = format_node_table(Json::array({node}));

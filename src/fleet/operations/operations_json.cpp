@@ -10,6 +10,7 @@
 #include "base/core/timestamp.hpp"
 #include "fleet/documents/fleet_plan.hpp"
 #include "fleet/documents/signed_document.hpp"
+#include "fleet/operations/split_domains.hpp"
 #include "transfer/format/transfer_types.hpp"
 
 namespace crossflow {
@@ -248,6 +249,9 @@ std::string encode_fleet_nodes(const FleetSnapshot& snapshot, bool has_details) 
     json.add_objects("nodes", snapshot.nodes, [&](const NodeTelemetry& node) {
       add_node_summary(json, node, snapshot.time);
       if (has_details) add_node_details(json, node, names);
+    });
+    json.add_array("split_domains", [&] {
+      for (const std::string& domain : find_split_domains(snapshot)) json.add_text("", domain);
     });
   });
 }

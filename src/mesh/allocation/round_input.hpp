@@ -116,6 +116,7 @@ struct RoundInput {
   UsageMap remote_usage;  ///< On satellites to which no crosslinks lead.
   /// False while a coordinator of version 0.3.0 takes part. The round then has that version's costs, so the parts fit.
   bool has_strict_order = true;
+  std::optional<Duration> local_period;  ///< Set if the round is a plan, which each domain refines at this interval.
 
   bool operator==(const RoundInput&) const = default;
 };

@@ -50,6 +50,7 @@ struct Grant {
   Rate next_file_rate;
   Rate oldest_file_rate;
   Duration deadline_advance{};  ///< The flow's data overtakes this much of the relays' queues.
+  Rate early_rate;              ///< Part of `next_file_rate`. Only for local rounds.
 };
 
 struct SatelliteAllocation {
@@ -65,6 +66,10 @@ struct SatelliteAllocation {
   double fallback_fraction = 1;
   double downlink_weight = 0;  ///< The weight of the group's flows, divided by its downlink count.
   Rate max_express_rate;       ///< If positive, limits the express burst of any flow, whatever its weight.
+  // Only for local rounds.
+  std::optional<std::int64_t> ground_cost;  ///< Of the cheapest path.
+  double target_queue_bytes = 0;
+  BytesPerSecond cut_rate = 0;  ///< Of all flows behind the satellite's bottleneck.
 };
 
 struct TenantShare {
@@ -78,7 +83,8 @@ struct RoundOutput {
   std::vector<TenantShare> shares;              ///< Sorted by tenant.
   std::map<TenantKey, TenantAccount> accounts;
   UsageMap usage;
-  std::uint64_t pivot_count = 0;  ///< Of the minimum-cost flow. It measures the work without a clock.
+  std::uint64_t pivot_count = 0;        ///< Of the minimum-cost flow. It measures the work without a clock.
+  BytesPerSecond fading_link_rate = 0;  ///< The preferred limit for a crosslink with fades.
 };
 
 /// One satellite's part of a round, with the times in its own clock.
@@ -88,6 +94,7 @@ struct ScheduledAllocation {
   Duration activation_delay{};
   SatelliteAllocation allocation;
   std::vector<TenantShare> shares;  ///< Omits the tenants that have no flow in the domain and may send express.
+  Duration plan_delay{};            ///< For a local round: the time in which a plan can include a new file.
 };
 
 }  // namespace crossflow

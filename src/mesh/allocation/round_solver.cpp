@@ -1,15 +1,13 @@
 #include "mesh/allocation/round_solver.hpp"
 
-#include <array>
 #include <cmath>
 #include <limits>
 #include <numeric>
 #include <tuple>
 
-#include "base/core/random.hpp"
 #include "mesh/allocation/backhaul_claims.hpp"
 #include "mesh/allocation/early_rates.hpp"
-#include "mesh/allocation/min_cost_flow.hpp"
+#include "mesh/allocation/flow_costs.hpp"
 #include "mesh/allocation/spare_routes.hpp"
 #include "mesh/allocation/start_routes.hpp"
 #include "mesh/allocation/tenant_accounts.hpp"
@@ -17,39 +15,29 @@
 namespace crossflow {
 namespace {
 
-// Each kind of cost outweighs the ones before it, so the order of a tenant's files does not depend on their paths.
-constexpr std::int64_t kHopCost = 128;
-constexpr std::int64_t kRankCost = 256 * kHopCost;
-constexpr std::int64_t kPriorityCost = 4 * kRanksPerPriority * kRankCost;
 /// In version 0.3.0, a file of half the size is worth a detour of four hops.
 constexpr std::int64_t kWeakRankCost = 2 * kHopCost;
-constexpr std::int64_t kTierCost = 10 * kPriorityCost;
-/// Parts of a tenant's target rate, in falling order of value. The first nine are the target. They spread a shortage
-/// or a surplus over the tenants, and a last tier without a limit leaves no capacity idle.
-constexpr std::array kTierFractions = {0.06, 0.06, 0.08, 0.1, 0.15, 0.15, 0.2, 0.1, 0.1, 0.2, 0.6, 2.0};
 /// Parts of a tenant's floor rate. They precede every tier of any target.
 constexpr std::array kFloorTierFractions = {0.15, 0.2, 0.25, 0.2, 0.1, 0.1};
 constexpr std::int64_t kTierCount = std::ssize(kFloorTierFractions) + std::ssize(kTierFractions) + 1;
-constexpr std::int64_t kSurplusTierCount = 4;
 /// The highest part of a share that no account can take. After headers, it is 0.86.
 constexpr double kMaxFloorFraction = 0.9;
-/// Beyond this load a crosslink costs three times as much, so that it keeps room for bursts if a detour is short.
-constexpr double kPreferredLoad = 0.9;
-/// The same for a crosslink with fades, as a part of a downlink's capacity. Several paths then supply each downlink.
+/// A crosslink with fades should carry only this part of a downlink's capacity. Several paths then supply each
+/// downlink.
 constexpr double kFadingLinkLoad = 0.35;
 /// A tenant's oldest file gets this part of its rate, which is over a tenth of its share after headers.
 constexpr double kOldestFileFraction = 0.125;
 /// The queue in front of a bottleneck covers the jitter between rounds. That is a sum over the hops, so it grows with
 /// the square root of the period. This is the queue, in seconds, for a period of one second.
 constexpr double kQueueSeconds = 0.45;
+/// The same for local rounds, whose borders add jitter.
+constexpr double kLocalQueueSeconds = 0.56;
 /// The queue is longer by this time if all links have fades.
 constexpr double kFadeQueueSeconds = 0.4;
 /// Satellites that get a path at the same time may together offer it this multiple of its rate.
 constexpr double kFallbackLoad = 2;
 /// A tenant that starts express bursts on all satellites at once may offer the downlinks this multiple of their rate.
 constexpr double kExpressLoad = 3;
-/// A queue's error is corrected over this multiple of the delay of that feedback, which keeps the loop from ringing.
-constexpr double kQueueCorrectionDelays = 2;
 /// In promise 4, a backlog demands the rate that would deliver it within this time.
 constexpr double kDemandSeconds = 1;
 
@@ -89,7 +77,8 @@ class RoundSolver {
     std::uint32_t satellite = 0;
     std::uint32_t tenant = 0;
     std::uint32_t pool = 0;
-    std::size_t first_arc = 0;  ///< For the oldest file if `has_oldest_file`, for `early_rates`, and for each class.
+    std::size_t first_arc = 0;  ///< For the oldest file if `has_oldest_file`, and for `early_rates`.
+    std::size_t first_class_arc = 0;
     std::size_t end_arc = 0;
     bool has_oldest_file = false;
     std::vector<EarlyRate> early_rates;
@@ -181,6 +170,10 @@ class RoundSolver {
       CutLoad& load = cut_loads_[levels_[flow.satellite]];
       load = {load.weight + weight, load.min_rate + min_rate, load.rate + rate};
     }
+    for (std::uint32_t index = 0; index < ground_; ++index) {
+      const auto load = cut_loads_.find(levels_[index]);
+      output_.satellites[index].cut_rate = load == cut_loads_.end() ? 0 : load->second.rate;
+    }
     for (std::size_t index = 0; index < tenants_.size(); ++index) {
       if (solution.usage[index] != TenantUsage{}) output_.usage[{tenants_[index].key, 0}] = solution.usage[index];
     }
@@ -218,33 +211,31 @@ class RoundSolver {
 
   /// Link i has the arcs 2i and 2i + 1.
   void add_link_arcs() {
-    BytesPerSecond max_downlink_capacity = 0;
     for (const MeshLink& link : links_) {
-      if (link.to == ground_) max_downlink_capacity = std::max(max_downlink_capacity, link.capacity);
+      if (link.to == ground_)
+        output_.fading_link_rate = std::max(output_.fading_link_rate, kFadingLinkLoad * link.capacity);
     }
     std::vector<PathArc> reversed_arcs;
     for (const MeshLink& link : links_) {
-      // Without ties the optimum is unique, so similar inputs give similar routes.
-      const auto tie_breaker = static_cast<std::int64_t>(derive_seed(input_.satellites[link.from].id, link.port) % 8);
-      const std::int64_t cost = kHopCost + link.delay / 1ms + tie_breaker;
-      const BytesPerSecond fade_limit =
-          link.has_fades && link.to != ground_ ? kFadingLinkLoad * max_downlink_capacity : link.capacity;
-      const BytesPerSecond preferred_rate = std::floor(std::min(kPreferredLoad * link.capacity, fade_limit));
-      arcs_.push_back({link.from, link.to, preferred_rate, cost});
-      arcs_.push_back({link.from, link.to, link.capacity - preferred_rate, 3 * cost});
+      const std::int64_t cost = compute_link_cost(link, input_.satellites[link.from].id);
+      append_link_arcs(link, cost, output_.fading_link_rate, ground_, arcs_);
       reversed_arcs.push_back({link.to, link.from, static_cast<double>(cost)});
     }
     // The simplex starts from the cheapest paths, and with every tenant at its target.
     const PathTree paths = find_shortest_paths(ground_ + 1, reversed_arcs, ground_);
-    for (const std::uint32_t vertex : std::span(paths.vertices).subspan(1))
+    for (const std::uint32_t vertex : std::span(paths.vertices).subspan(1)) {
       arcs_[2 * paths.last_arcs[vertex]].initial_state = ArcState::InTree;
+      output_.satellites[vertex].ground_cost = static_cast<std::int64_t>(paths.distances[vertex]);
+    }
   }
 
   /// The one feedback loop on rates: a queue above its target is supply, and one below it is a sink.
   void add_queue_arcs() {
     const double fading_fraction = static_cast<double>(std::ranges::count_if(links_, &MeshLink::has_fades)) /
                                    std::max(1.0, static_cast<double>(links_.size()));
-    const double queue_seconds = kQueueSeconds * std::sqrt(period_) + kFadeQueueSeconds * fading_fraction;
+    const double queue_seconds = (input_.local_period ? kLocalQueueSeconds * std::sqrt(to_seconds(*input_.local_period))
+                                                      : kQueueSeconds * std::sqrt(period_)) +
+                                 kFadeQueueSeconds * fading_fraction;
     std::vector<double> target_bytes(ground_);
     for (const MeshLink& link : links_) {
       if (is_bottleneck(link)) target_bytes[link.from] += queue_seconds * link.capacity;
@@ -253,11 +244,12 @@ class RoundSolver {
     for (const MeshLink& link : links_) {
       if (link.to != ground_ && levels_[link.from] <= levels_[link.to]) inflow[link.to] += link.capacity;
     }
-    const double correction_seconds = kQueueCorrectionDelays * to_seconds(input_.activation_delay + 2 * input_.period);
+    const double correction_seconds = compute_queue_correction_seconds(input_);
     for (std::uint32_t index = 0; index < ground_; ++index) {
       const SatelliteState& satellite = input_.satellites[index];
       // Only relayed data forms a queue.
       const double target = inflow[index] > 0 ? std::min(target_bytes[index], satellite.max_queue_bytes) : 0;
+      output_.satellites[index].target_queue_bytes = target;
       const BytesPerSecond excess = (satellite.queued_bytes - target) / correction_seconds;
       if (excess > 0) arcs_.push_back({ground_, index, excess, -(kTierCount + 1) * kTierCost, ArcState::Saturated});
       if (excess < 0) arcs_.push_back({index, ground_, -excess, kTierCost / 2});
@@ -324,8 +316,8 @@ class RoundSolver {
     const std::int64_t rank_cost = input_.has_strict_order ? kRankCost : kWeakRankCost;
     for (Flow& flow : flows_) {
       const auto add_arc = [&](std::uint32_t rank, double byte_count) {
-        arcs_.push_back({ground_ + 1 + flow.pool, flow.satellite, byte_count / period_,
-                         rank / kRanksPerPriority * kPriorityCost + rank % kRanksPerPriority * rank_cost});
+        arcs_.push_back(
+            {ground_ + 1 + flow.pool, flow.satellite, byte_count / period_, compute_rank_cost(rank, rank_cost)});
       };
       flow.first_arc = arcs_.size();
       FlowState state = *flow.state;
@@ -344,6 +336,7 @@ class RoundSolver {
         add_arc(std::min(demand.rank, priority * kRanksPerPriority + early.size_rank), byte_count);
         state.subtract_grant(early.is_for_last_files ? 0 : byte_count, early.is_for_last_files ? byte_count : 0);
       }
+      flow.first_class_arc = arcs_.size();
       for (const DemandClass& demand : state.classes) add_arc(demand.rank, demand.bytes);
       flow.end_arc = arcs_.size();
     }
@@ -374,6 +367,8 @@ class RoundSolver {
       for (std::size_t arc = flow.first_arc; arc < flow.end_arc; ++arc) {
         (flow.has_oldest_file && arc == flow.first_arc ? grant.oldest_file_rate : grant.next_file_rate) +=
             Rate::from_bytes_per_second(arc_rates[arc]);
+        if (arc < flow.first_class_arc && !(flow.has_oldest_file && arc == flow.first_arc))
+          grant.early_rate += Rate::from_bytes_per_second(arc_rates[arc]);
         tenants_[flow.tenant].granted_rate += arc_rates[arc];
       }
       if ((grant.next_file_rate + grant.oldest_file_rate).is_positive())

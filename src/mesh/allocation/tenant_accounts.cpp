@@ -58,8 +58,9 @@ void open_accounts(std::span<TenantRound> tenants, BytesPerSecond capacity, cons
   const double period = to_seconds(input.period);
   double queued_bytes = 0;
   for (const SatelliteState& satellite : input.satellites) queued_bytes += satellite.queued_bytes;
-  const double start_delay = kReportRounds * period + to_seconds(input.activation_delay) +
-                             std::min(queued_bytes / std::max(capacity, 1.0), kMaxCreditSeconds);
+  const double grant_delay = input.local_period ? (kReportRounds + 1) * to_seconds(*input.local_period)
+                                                : kReportRounds * period + to_seconds(input.activation_delay);
+  const double start_delay = grant_delay + std::min(queued_bytes / std::max(capacity, 1.0), kMaxCreditSeconds);
   double total_weight = 0;
   double backlogged_credit = 0;
   BytesPerSecond backlogged_share = 0;

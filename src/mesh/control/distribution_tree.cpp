@@ -4,6 +4,7 @@
 #include <set>
 
 #include "mesh/allocation/mesh_graph.hpp"
+#include "mesh/control/message_codec.hpp"
 #include "mesh/control/state_codec.hpp"
 
 namespace crossflow {
@@ -66,6 +67,16 @@ Duration write_distribution_tree(const RoundInput& input, const RoundOutput& out
 }
 
 }  // namespace
+
+control::Distribution make_distribution_header(const ControlContext& context, std::uint64_t round, TimePoint round_time,
+                                               const RoundInput& input) {
+  control::Distribution header;
+  header.set_round(round);
+  header.set_start_time(context.channels.encode_time(round_time + input.activation_delay));
+  header.set_period_ms(encode_milliseconds(input.period));
+  header.set_activation_delay_ms(encode_milliseconds(input.activation_delay));
+  return header;
+}
 
 DistributionTrees build_distribution_trees(const ControlContext& context, const RoundInput& input,
                                            const RoundOutput& output, const Recipients& recipients,

@@ -13,6 +13,9 @@ struct DistributionTrees {
   Duration delay{};                                  ///< The expected time until the last recipient has its allocation.
 };
 
+/// Returns a distribution without entries.
+control::Distribution make_distribution_header(const ControlContext& context, std::uint64_t round, TimePoint round_time,
+                                               const RoundInput& input);
 /// Returns copies of `header` with the entries and the shares for the `recipients` that are part of the round. Their
 /// trees have few links in common, so that one fade seldom delays an allocation.
 DistributionTrees build_distribution_trees(const ControlContext& context, const RoundInput& input,

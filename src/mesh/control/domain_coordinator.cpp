@@ -18,6 +18,8 @@ constexpr int kMergeSummaryCount = 3;
 /// An early round follows the previous one by at least this part of the period, and a report by this part of the
 /// activation delay.
 constexpr int kEarlyRoundDivisor = 4;
+/// A local round is solved on the node's thread. For this many satellites, it takes about a millisecond on a server.
+constexpr std::size_t kMaxLocalMembers = 256;
 
 }  // namespace
 
@@ -27,6 +29,7 @@ DomainCoordinator::DomainCoordinator(const ControlContext& context, DomainDirect
       directory_(directory),
       sequence_(sequence),
       members_(context.channels),
+      local_rounds_(context, members_),
       usage_(context),
       merges_(kValidPeriods * context.settings.round_period),
       round_{predecessor.round(), now},
@@ -87,6 +90,7 @@ void DomainCoordinator::request_early_round(TimePoint time) {
 
 void DomainCoordinator::poll(TimePoint now) {
   advance_round(now);
+  if (local_rounds_.get_wake_time().value_or(TimePoint::max()) <= now) distribute_local_round(now);
   if (phase_ == Phase::Collecting || phase_ == Phase::Solving) return;  // The next summary must exclude these grants.
   const bool is_due = phase_ == Phase::Candidate
                           ? now >= candidacy_end_
@@ -98,8 +102,9 @@ void DomainCoordinator::poll(TimePoint now) {
 }
 
 OptionalTime DomainCoordinator::get_wake_time() const {
-  if (phase_ == Phase::Solving) return std::nullopt;
-  return phase_ == Phase::Candidate ? std::min(next_round_.time, candidacy_end_) : next_round_.time;
+  if (phase_ == Phase::Solving) return local_rounds_.get_wake_time();
+  return get_earliest(local_rounds_.get_wake_time(),
+                      phase_ == Phase::Candidate ? std::min(next_round_.time, candidacy_end_) : next_round_.time);
 }
 
 void DomainCoordinator::advance_round(TimePoint now) {
@@ -158,7 +163,9 @@ void DomainCoordinator::publish_round(TimePoint now) {
 
 control::Summary DomainCoordinator::build_summary(TimePoint now) {
   control::Summary summary;
-  const DomainState state = members_.take_state(round_.time + activation_delay_, period_);
+  DomainState state = members_.take_state(round_.time + activation_delay_, period_);
+  if (local_rounds_.has_plan())
+    local_rounds_.adjust_state(state, delays_.collection.get_value() + delays_.solution.get_value());
   const std::vector<const DomainEntry*> others = directory_.list_other_entries(now);
   const std::set<MemberId> previous_readers = std::exchange(readers_, {});
   for (const DomainEntry* entry : others) readers_.insert(entry->announcement.coordinator());
@@ -172,6 +179,11 @@ control::Summary DomainCoordinator::build_summary(TimePoint now) {
   }
   delays_.allocation.add_sample(std::exchange(max_allocation_delay_, {}));
   write_timing(summary, now);
+  const Duration local_period =
+      state.size() > kMaxLocalMembers ? kMaxRoundPeriod : compute_local_period(delays_, context_.settings.round_period);
+  is_solver_slow_ = is_solver_slow(delays_, local_period, is_solver_slow_);
+  summary.set_min_local_period_ms(encode_milliseconds(local_period));
+  summary.set_is_solver_slow(is_solver_slow_);
   summary.set_supports_strict_order(true);
   *summary.mutable_solved_round() = solved_round_;
   if (const control::UsageTable* usage = usage_.find_remote_usage(now)) *summary.mutable_remote_usage() = *usage;
@@ -267,18 +279,33 @@ void DomainCoordinator::distribute_solution(TimePoint now) {
   const RoundInput& input = *solution->input;
   const RoundOutput& output = *solution->output;
   delays_.solution.add_sample(std::min(now - solution->start_time, kValidPeriods * period_));
-  members_.record_round(solution->round.number, input, output, now);
   accounts_ = output.accounts;
-
-  control::Distribution distribution;
-  distribution.set_round(solution->round.number);
-  distribution.set_start_time(context_.channels.encode_time(solution->round.time + input.activation_delay));
-  distribution.set_period_ms(encode_milliseconds(input.period));
-  distribution.set_activation_delay_ms(encode_milliseconds(input.activation_delay));
-  DistributionTrees trees = build_distribution_trees(context_, input, output, solution->recipients, distribution);
-  delays_.distribution.add_sample(trees.delay);
-  std::ranges::move(trees.distributions, std::back_inserter(distributions_));
   if (is_lowest_coordinator()) usage_.send_request(input, output, now);
+  Recipients recipients = solution->recipients;
+  if (input.local_period) {
+    // The plan itself goes only to the domains that have missed it. A member with a newer local round ignores it.
+    Recipients members;
+    for (const auto& [id, satellite] : summaries_.find_domain(context_.domain)->satellites)
+      members.insert(recipients.extract(id));
+    local_rounds_.set_plan(input, output, members, now);
+  } else {
+    local_rounds_.clear_plan();
+    members_.record_round(solution->round.number, input, output, now);
+  }
+  members_.remove_silent_members(input.period, now);
+  if (input.local_period && recipients.empty()) return;
+
+  const control::Distribution distribution =
+      make_distribution_header(context_, solution->round.number, solution->round.time, input);
+  DistributionTrees trees = build_distribution_trees(context_, input, output, recipients, distribution);
+  if (!input.local_period) delays_.distribution.add_sample(trees.delay);
+  std::ranges::move(trees.distributions, std::back_inserter(distributions_));
+}
+
+void DomainCoordinator::distribute_local_round(TimePoint now) {
+  DistributionTrees trees = local_rounds_.solve_round(delays_, now);
+  if (!trees.distributions.empty()) delays_.distribution.add_sample(trees.delay);
+  std::ranges::move(trees.distributions, std::back_inserter(distributions_));
 }
 
 }  // namespace crossflow

@@ -6,6 +6,7 @@
 
 #include "mesh/control/distribution_tree.hpp"
 #include "mesh/control/domain_directory.hpp"
+#include "mesh/control/local_rounds.hpp"
 #include "mesh/control/member_table.hpp"
 #include "mesh/control/merge_detector.hpp"
 #include "mesh/control/round_timing.hpp"
@@ -71,11 +72,13 @@ class DomainCoordinator {
   [[nodiscard]] Recipients list_recipients() const;
   void start_solver(TimePoint now);
   void distribute_solution(TimePoint now);
+  void distribute_local_round(TimePoint now);
 
   const ControlContext& context_;
   DomainDirectory& directory_;
   std::uint64_t& sequence_;
   MemberTable members_;
+  LocalRounds local_rounds_;
   SummaryTable summaries_;
   UsageClient usage_;
   RoundDelays delays_;
@@ -89,6 +92,7 @@ class DomainCoordinator {
   Duration activation_delay_;
   TimePoint connection_time_;  ///< Since when this node has been a coordinator with a crosslink.
   TimePoint candidacy_end_;
+  bool is_solver_slow_ = false;
   std::set<MemberId> readers_;          ///< The other coordinators that have this domain's last summary.
   int complete_summary_count_ = 0;      ///< Still to be published after a merge.
   std::shared_ptr<Solution> solution_;  ///< Null except in Phase::Solving.

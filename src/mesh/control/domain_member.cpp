@@ -29,10 +29,14 @@ void DomainMember::handle_announcement(const DomainEntry& entry, TimePoint now) 
     return request_report(now);
   }
   // A report has only one path, so it is slower than the announcement. It should arrive just before a round begins.
-  const Duration travel_time = entry.latency.get_value() * 3 / 2 + 2 * context_.settings.poll_interval;
-  const Duration phase = (now + travel_time - context_.channels.decode_time(entry.announcement.time())) % period_;
-  const TimePoint time = entry.is_idle() ? now : now + period_ - phase;
-  (sample_time_ && *sample_time_ < time - period_ / 2 ? next_sample_time_ : sample_time_) = time;
+  travel_time_ = entry.latency.get_value() * 3 / 2 + 2 * context_.settings.poll_interval;
+  if (now < local_rounds_end_) return;
+  const TimePoint round_time = context_.channels.decode_time(entry.announcement.time());
+  schedule_sample(entry.is_idle() ? now : now + period_ - (now + travel_time_ - round_time) % period_, period_);
+}
+
+void DomainMember::schedule_sample(TimePoint time, Duration period) {
+  (sample_time_ && *sample_time_ < time - period / 2 ? next_sample_time_ : sample_time_) = time;
 }
 
 void DomainMember::handle_distribution(const control::Distribution& distribution, TimePoint now) {
@@ -59,7 +63,12 @@ void DomainMember::handle_distribution(const control::Distribution& distribution
                             .period = decode_milliseconds(distribution.period_ms()),
                             .activation_delay = decode_milliseconds(distribution.activation_delay_ms()),
                             .allocation = decode_allocation(allocation),
-                            .shares = decode_shares(distribution.shares())};
+                            .shares = decode_shares(distribution.shares()),
+                            .plan_delay = decode_milliseconds(distribution.plan_delay_ms())};
+  if (round.plan_delay > 0s) {
+    local_rounds_end_ = now + 2 * round.period;
+    schedule_sample(now + round.period - (now + travel_time_ - last_round_time_) % round.period, round.period);
+  }
   round.start = std::clamp(round.start, now - round.period, now + round.activation_delay + round.period);
   allocation_delay_.add_sample(now - round.start + round.activation_delay);
   // The activation delay covers the farthest member. A nearer one starts when its allocations usually arrive.

@@ -29,6 +29,7 @@ class DomainMember {
     MovingAverage<double> weight;  ///< During the current backlog.
   };
 
+  void schedule_sample(TimePoint time, Duration period);
   void send_backhaul_claim(PortIndex port, BackhaulClaim claim);
   void convert_file_times(SatelliteState& state, TimePoint now);
 
@@ -38,6 +39,9 @@ class DomainMember {
   Duration clock_offset_{};  ///< From this node's wall clock to the directory's reference time.
   MemberId coordinator_ = 0;
   Duration period_{};
+  Duration travel_time_{};  ///< Of a report.
+  TimePoint local_rounds_end_ =
+      TimePoint::min();  ///< Until then, local rounds schedule the samples, and announcements do not.
   OptionalTime sample_time_;
   OptionalTime next_sample_time_;
   std::optional<SatelliteState> reported_state_;  ///< nullopt if the coordinator's copy is wrong.

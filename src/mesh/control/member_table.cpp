@@ -18,6 +18,14 @@ FlowState* find_flow(SatelliteState& state, TenantKey tenant) {
 
 }  // namespace
 
+void round_flows(SatelliteState& state) {
+  std::erase_if(state.flows, [](const FlowState& flow) { return flow.is_empty(); });
+  for (FlowState& flow : state.flows) {
+    for (DemandClass& demand : flow.classes) demand.bytes = round_to_magnitude(demand.bytes);
+    flow.pending_bytes = round_to_magnitude(flow.pending_bytes);
+  }
+}
+
 void MemberTable::handle_report(const control::Report& report, TimePoint now) {
   if (members_.size() >= kMaxDomainMembers && !members_.contains(report.satellite().id())) return;
   Member& member = members_[report.satellite().id()];
@@ -54,12 +62,7 @@ DomainState MemberTable::take_state(TimePoint start, Duration period) {
     SatelliteState& state = domain[id] = member.state;
     for (FlowState& flow : member.state.flows) flow.express_bytes = flow.unused_bytes = 0;
 
-    // Rounded as on the wire, so that an unchanged record compares equal to its published copy.
-    std::erase_if(state.flows, [](const FlowState& flow) { return flow.is_empty(); });
-    for (FlowState& flow : state.flows) {
-      for (DemandClass& demand : flow.classes) demand.bytes = round_to_magnitude(demand.bytes);
-      flow.pending_bytes = round_to_magnitude(flow.pending_bytes);
-    }
+    round_flows(state);
     for (LinkState& link : state.links) {
       const auto end = member.contact_ends.find(link.port);
       if (end == member.contact_ends.end() || link.capacity == 0) continue;
@@ -86,8 +89,11 @@ void MemberTable::record_round(std::uint64_t round, const RoundInput& input, con
       member.subtract_grant(member.pending_grants.back());
     }
   }
+}
+
+void MemberTable::remove_silent_members(Duration period, TimePoint now) {
   std::erase_if(members_,
-                [&](const auto& entry) { return now > entry.second.last_seen_time + kMaxSilentRounds * input.period; });
+                [&](const auto& entry) { return now > entry.second.last_seen_time + kMaxSilentRounds * period; });
 }
 
 bool MemberTable::has_demand() const {

@@ -6,6 +6,9 @@
 
 namespace crossflow {
 
+/// Rounds the flows as on the wire, so that an unchanged one compares equal to its published copy. Removes empty ones.
+void round_flows(SatelliteState& state);
+
 class MemberTable {
  public:
   explicit MemberTable(const ControlChannels& channels) : channels_(channels) {}
@@ -13,8 +16,10 @@ class MemberTable {
   void handle_report(const control::Report& report, TimePoint now);
   /// Returns the domain's state for a round that applies from `start`, and clears what may be published only once.
   DomainState take_state(TimePoint start, Duration period);
-  /// Subtracts the round's grants from the members' demand. Forgets the members that have long been out of reach.
+  /// Subtracts the round's grants from the members' demand.
   void record_round(std::uint64_t round, const RoundInput& input, const RoundOutput& output, TimePoint now);
+  /// Forgets the members that have been out of reach for many rounds of `period`.
+  void remove_silent_members(Duration period, TimePoint now);
 
   [[nodiscard]] bool has_demand() const;
   /// Each is positive.

@@ -30,7 +30,15 @@ Duration compute_load_limited_period(double summary_bytes, std::span<const Bytes
 }
 
 Duration compute_own_period(const RoundDelays& delays, Duration min_period) {
-  return std::max({min_period, delays.distribution.get_value() / 2, 2 * delays.solution.get_value()});
+  return std::max(compute_local_period(delays, min_period), delays.solution.get_value());
+}
+
+Duration compute_local_period(const RoundDelays& delays, Duration min_period) {
+  return std::max(min_period, delays.distribution.get_value() / 2);
+}
+
+bool is_solver_slow(const RoundDelays& delays, Duration local_period, bool was_slow) {
+  return delays.solution.get_value() > (was_slow ? local_period / 2 : local_period * 3 / 4);
 }
 
 Duration compute_max_exchange_time(Duration own_period) {

@@ -17,6 +17,10 @@ struct RoundDelays {
 Duration compute_load_limited_period(double summary_bytes, std::span<const BytesPerSecond> capacities);
 /// Returns the period that the domain needs without waiting for any other, which is at least `min_period`.
 Duration compute_own_period(const RoundDelays& delays, Duration min_period);
+/// Returns the period that the domain's distances need, which is at least `min_period`.
+Duration compute_local_period(const RoundDelays& delays, Duration min_period);
+/// Returns whether the fleet's round takes so long to solve that local rounds gain more than they cost.
+bool is_solver_slow(const RoundDelays& delays, Duration local_period, bool was_slow);
 /// Returns how long a round may wait for a summary. A more distant domain takes part with its newest one.
 Duration compute_max_exchange_time(Duration own_period);
 Duration compute_min_period(const RoundDelays& delays, Duration own_period, Duration exchange_time);

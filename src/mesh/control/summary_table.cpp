@@ -29,8 +29,10 @@ void SummaryTable::add_summary(const control::Announcement& announcement, const 
   domain.coordinator = announcement.coordinator();
   domain.round = round;
   domain.min_period = decode_milliseconds(summary.min_period_ms());
+  domain.min_local_period = decode_milliseconds(summary.min_local_period_ms());
   domain.min_activation_delay = decode_milliseconds(summary.min_activation_delay_ms());
   domain.supports_strict_order = summary.supports_strict_order();
+  domain.is_solver_slow = summary.is_solver_slow();
   domain.remote_usage.reset();
   if (summary.has_remote_usage()) domain.remote_usage = decode_usage(summary.remote_usage());
   domain.accounts.clear();
@@ -56,6 +58,8 @@ void SummaryTable::add_summary(const control::Announcement& announcement, const 
 
 RoundInput SummaryTable::take_input(std::uint64_t round, MemberId root) {
   RoundInput input;
+  Duration local_period{};
+  bool is_solver_slow = false;
   MemberId usage_source = UINT64_MAX;
   std::vector<const SatelliteState*> states;
   for (const auto& [key, domain] : domains_) {
@@ -75,9 +79,13 @@ RoundInput SummaryTable::take_input(std::uint64_t round, MemberId root) {
       input.remote_usage = *domain.remote_usage;
     }
     input.has_strict_order &= domain.supports_strict_order;
+    local_period = std::max(local_period, domain.min_local_period);
+    is_solver_slow |= domain.is_solver_slow;
     input.period = std::max(input.period, std::min(domain.min_period, kMaxRoundPeriod));
     input.activation_delay = std::max(input.activation_delay, domain.min_activation_delay);
   }
+  if (input.has_strict_order && is_solver_slow && local_period > 0s && local_period < input.period)
+    input.local_period = local_period;
   std::ranges::stable_sort(states, {}, &SatelliteState::id);
   for (const SatelliteState* satellite : states) {
     if (input.satellites.empty() || input.satellites.back().id != satellite->id) input.satellites.push_back(*satellite);

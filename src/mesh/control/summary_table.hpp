@@ -12,10 +12,12 @@ struct DomainSummary {
   std::uint64_t round = 0;       ///< The last round for which the newest summary is current.
   bool is_missing_base = false;  ///< That one could not be applied.
   bool supports_strict_order = false;
+  bool is_solver_slow = false;
   DomainState satellites;
   std::map<TenantKey, TenantAccount> accounts;
   std::optional<UsageMap> remote_usage;
   Duration min_period{};
+  Duration min_local_period{};
   Duration min_activation_delay{};
   MovingAverage<double> change_bytes;  ///< The size of a summary that is not complete.
 };

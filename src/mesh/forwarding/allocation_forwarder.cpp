@@ -10,7 +10,8 @@ namespace {
 constexpr double kMaxLagRounds = 2;
 /// Rounds keep the queue of a bottleneck at its target, so they cannot see that a satellite's own data starves it.
 constexpr int kMaxOvertakenRounds = 4;
-/// A satellite repeats its last round this often, which outlasts the election of another coordinator.
+/// A satellite repeats its last round this often, which outlasts the election of another coordinator. A local round is
+/// repeated until another coordinator can have sent the plan.
 constexpr int kMaxRepeatedRounds = 8;
 /// The rest of the buffer is for the data in flight on the satellite's links.
 constexpr double kQueueBufferFraction = 0.25;
@@ -153,7 +154,8 @@ void AllocationForwarder::advance_rounds(TimePoint now) {
     const TimePoint end = round_->start + period_;
     if (now < end + period_ / 2) {
       request_poll(end + period_ / 2);
-    } else if (++repeated_round_count_ > kMaxRepeatedRounds || !later_rounds_.empty() || now > end + 2 * period_) {
+    } else if (++repeated_round_count_ > std::max<std::int64_t>(kMaxRepeatedRounds, round_->plan_delay / period_) ||
+               !later_rounds_.empty() || now > end + 2 * period_) {
       if (later_rounds_.empty()) set_current_round(std::nullopt);
     } else {
       round_->start = end;

@@ -26,7 +26,7 @@ class AllocationForwarder final : public Forwarder {
   [[nodiscard]] Rate get_allocated_rate(PortIndex port) const { return ports_[port].allocation.rate; }
   /// Returns the time in which a round can grant a new file.
   [[nodiscard]] Duration get_grant_delay() const {
-    return 2 * period_ + (round_ ? round_->activation_delay : Duration{});
+    return round_ ? std::max(round_->plan_delay, 2 * period_ + round_->activation_delay) : 2 * period_;
   }
   [[nodiscard]] const GrantTable& get_grants() const { return grants_; }
 

@@ -64,6 +64,7 @@ void ControlMesh::run_step() {
         node.controller->handle_message(port, inbox.front().second, now_);
       }
     }
+    if (node.finish_round && now_ >= node.solution_time) std::exchange(node.finish_round, nullptr)();
     node.controller->poll(now_);
   }
   now_ += kPollInterval;

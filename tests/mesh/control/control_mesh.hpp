@@ -2,6 +2,7 @@
 #pragma once
 
 #include <deque>
+#include <utility>
 #include <vector>
 
 #include "base/core/random.hpp"
@@ -33,7 +34,9 @@ class ControlMesh : public VirtualTimeDriver {
     SatelliteState sample_load(TimePoint /*now*/) override { return {.flows = flows}; }
     void apply_allocation(ScheduledAllocation allocation, TimePoint /*now*/) override { round = std::move(allocation); }
     void start_round(std::shared_ptr<const RoundInput> input, RoundCallback callback) override {
-      callback(std::make_shared<const RoundOutput>(solve_round(*input)));
+      finish_round = std::bind_front(std::move(callback), std::make_shared<const RoundOutput>(solve_round(*input)));
+      solution_time = mesh.now_ + mesh.solver_time;
+      if (mesh.solver_time == 0s) std::exchange(finish_round, nullptr)();
     }
     bool send_message(PortIndex port, Bytes message, TimePoint now) override;
 
@@ -43,6 +46,8 @@ class ControlMesh : public VirtualTimeDriver {
     std::array<Port, kPortCount> ports;
     std::vector<FlowState> flows;
     ScheduledAllocation round;
+    std::function<void()> finish_round;
+    TimePoint solution_time;
     Rate ground_capacity = 1e6_mbps;
     bool is_storeless = false;
     bool refuses_messages = false;
@@ -72,6 +77,8 @@ class ControlMesh : public VirtualTimeDriver {
   BytesPerSecond get_planned_rate(NodeId from, NodeId to);
   std::uint64_t sum_counter(std::uint64_t ControlCounters::* counter);
   [[nodiscard]] TimePoint get_time() const override { return now_; }
+
+  Duration solver_time{};
 
  private:
   SatelliteAllocation get_recent_allocation(NodeId id);

@@ -293,6 +293,15 @@ TEST_F(ForwarderTest, RepeatsTheLastRoundAndThenTakesTheFewestHops) {
   EXPECT_GT(links[1].sent_bytes, 1.4 * kCapacity);
 }
 
+TEST_F(ForwarderTest, RepeatsALocalRoundUntilAPlanCanHaveArrived) {
+  add_flow();
+  const SatelliteAllocation allocation{
+      .has_path = true, .ports = {{0, scale_capacity(0.5)}}, .grants = {make_grant(0, 0.5)}};
+  forwarder.add_round({.start = now, .period = 200ms, .allocation = allocation, .plan_delay = 4s}, now);
+  run_for(forwarder, 8s);
+  EXPECT_NEAR(links[0].sent_bytes / kCapacity, 0.5 * 4.2, 0.1);
+}
+
 TEST_F(ForwarderTest, ALateRoundReplacesItsRepetition) {
   add_flow();
   const SatelliteAllocation allocation{
