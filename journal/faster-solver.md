@@ -58,10 +58,12 @@ The tests need no second solver: on 3,000 random networks with arbitrary initial
 
 ## The upgrade
 
-The output differs, so the solver version is 5, and domains of the two versions solve separate rounds. Real nodes in a ring of six satellites, three domains and two downlinks,
+The output differs, so at first the solver version rose, and domains of the two versions solved separate rounds. Real nodes in a ring of six satellites, three domains and two downlinks,
 with three equal tenants, were upgraded one by one from a541ae8. The goodput stayed at 18.4 to 19.2 Mbit/s in every step. While the coordinators differed, the
 lowest tenant got 0.50 to 0.75 of its share over 12 s, because each version divides only its own downlinks. Members of either version follow a coordinator of the other.
-So the coordinators should be upgraded together.
+
+The old solver is not needed to avoid that. The optimum is nearly unique, so only the costs must agree: while any summary lacks a flag, all coordinators use the old cost of a rank and no early rates.
+In such a ring, the lowest tenant then had 0.98 to 1.00 of its share in every step, against 0.69 with separate rounds.
 
 ## The simulator
 
@@ -86,10 +88,7 @@ With `core_slowdown = 5`, 3,000 satellites now have an efficiency of .936 and a 
 
 ## What remains
 
-1. The two time scales. The solver alone is unlikely to reach 0.80 at 6,000 satellites with a slow core: 165 ms times five is still 0.8 s. The study's prototype, a fleet plan and a round for each domain
-   within the plan's border quotas, raised .15 to .76 with compact domains. It cost .03 with a fast solver, and never ran with faults, partitions or minimum rates.
-   A domain's round should add its own term to `estimate_solver_time`.
+1. The solver alone does not serve 6,000 satellites with a slow core. [Two time scales](two-time-scales.md) continue from here.
 2. Pricing and potential updates are about equal parts of the simplex. A link's second arc and a tenant's later tiers need no pricing until the earlier arc is saturated, which could halve the first.
 3. Let `simulate-fleets` draw the interval and `core_slowdown`. Their fleets and limits were calibrated at 10 ms.
-4. Solver versions split the shares. A coordinator could keep the previous version's costs until all announce the new one, but only if both ran the same simplex, which holds from this version on.
-5. `MinCutSolver` remains for minimum rates and for the scorer.
+4. `MinCutSolver` remains for minimum rates and for the scorer.

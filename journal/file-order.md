@@ -88,10 +88,41 @@ A probe tenant sent twenty files of 200 MB into the loaded fleet. Its links need
 The source finished 0.6 s sooner, but the data then waited in neighbors that had no quota for it. On `full_size`, seed 9141, the worst share went from .865 to .869, and the traced tenant's fell from .893 to .869.
 That does not justify a ninth send path. The missing part is routes, which a round for each domain would give.
 
+## Deadlines and full spools
+
+A deadline ordered only the files of one satellite, so a feasible one of 15 s took 45 s behind another satellite's shorter files. A spool that was about to refuse files waited like any other.
+Both are now early rates. A flow reports the lowest constant rate that meets its deadlines, the time to the first, whether one has passed, and how full its spool is. Older coordinators ignore these fields.
+
+| Cause, in order | Rate | Limit |
+| --- | --- | --- |
+| A deadline, the earliest first | Four times what it needs, aiming 2 s early | The whole share |
+| A spool over three quarters full, the fullest first | Rises with the fill, up to the satellite's links | Half of the share, together with the next two |
+| An overdue file | The satellite's links | |
+| Limiting links | As above | |
+
+Strict earliest-deadline-first across satellites was rejected without a trial. A tenant that gives every file a day would lose shortest-first and the spool rule, and overdue files would make the feasible ones late.
+No cause overrides a priority, because a priority also says which data to lose first.
+
+The file above now takes 9 s with real processes. On `deadlines` (60 satellites, a twentieth of the medium files), three untraced seeds missed 2, 2 and 5 deadlines before, and none after, with equal efficiency and shares within .01.
+The small files' p99 fell from 1.2, 5.6 and 48 s to 1.2, 1.3 and 1.6 s, because they no longer wait behind a stalled file with a deadline on their own satellite.
+
+**Outages** ran in a fluid model that calls the real solver every 10 s and loses refused files, because simulated clients retry. It has 600 satellites, ten times the bytes and two hours without the ground.
+A study's bounds serve the oldest bytes first, or the fullest spool, which starved nearly empty ones. The threshold was chosen before any run: from 0 to 0.9, it changed seed 1 by 0.1 points.
+
+| Refused bytes, %; p99, s | Seed 2 | Seed 3 | Seed 4 |
+| --- | --- | --- | --- |
+| Oldest first | 29.1; 7,170 | 29.5; 7,140 | 30.9; 7,200 |
+| Fullest first | 22.8; 9,150 | 24.2; 9,060 | 23.2; 9,300 |
+| Before | 28.6; 8,064 | 29.0; 8,174 | 30.0; 8,084 |
+| **Now** | **23.9; 8,044** | **25.3; 8,069** | **25.0; 8,109** |
+
+The deadline travels in the header of segment 0, and is stored with the release. It is not signed, so older verifiers still accept the receipt.
+
 ## What remains
 
-1. The wait for the first grant, 0.55 s with 5 ms polls, still decides the worst share. It needs the two time scales and compact domains.
-2. A spool that is about to refuse files should go first, and a deadline should hold across satellites. Both fit the form of `EarlyRate`: a bounded rate with a better rank. They need new fields in `FlowState`.
+1. The wait for the first grant, 0.55 s with 5 ms polls, still decides the worst share at 600 satellites. [Local rounds](two-time-scales.md) did not improve on it there.
+2. On its own satellite, a file with a distant deadline precedes all files without one, and the solver serves it slowly. Small files behind it then wait. Ordering by slack on the satellite would end that.
+   A deadline also ignores the contact plan, so a satellite that is about to lose its path does not hurry. No metric or alert counts overdue files.
 3. The link time ignores other tenants on the satellite, and neighbors that share links. The factor 0.4 covers both. The minimum cuts of the Nash levels could give the exact rate.
 4. The last round of a file is still paced over a whole period, which adds about 0.1 s.
 5. Trace the small files of `narrow_mesh`. The least latency ignores the satellites' own links, so part of the factor of three may be the bound's.
