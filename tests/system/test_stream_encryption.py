@@ -219,7 +219,9 @@ def test_files_flow_during_an_upgrade_and_the_rollback_of_a_relay(fleet: LocalFl
     assert not has_plaintext(relay)
 
 
-@pytest.mark.parametrize("rolled_back_name", [None, *(pytest.param(name, marks=needs_last_release) for name in ("relay-0", "station"))])
+@pytest.mark.parametrize(
+    "rolled_back_name", [None, *(pytest.param(name, marks=needs_last_release) for name in ("relay-0", "station"))]
+)
 def test_file_is_delivered_after_all_private_keys_are_lost(fleet: LocalFleet, rolled_back_name: str | None) -> None:
     fleet.add_chain(1, 100, delay_ms=5, loss=0.05)
     ground = fleet.nodes["ground"]
