@@ -33,10 +33,10 @@ takes three syncs, and holds at most one file of each connection.
 | Jobs of 32 MiB, and 256 MiB more backlog before credit is withheld, 12 s | 2.6 | 2.7, 1.4, 0.56, 0.55, 0.53 |
 | And the three syncs of each tenant's first file run concurrently; another seed, 40 s | 0.77 | 0.94, 0.69, 0.66, 0.74, 0.71 |
 
-The larger backlog limit is not kept: it failed the tests of backpressure, and credit also depends on the waiting bytes, which stay far below it. EXEMPT
+The larger backlog limit is not kept: it failed the tests of backpressure, and credit also depends on the waiting bytes, which stay far below it. Without it, a third seed gave 1.0 s for 25 s (shared, with `syncfs` forced).
 The price is up to 384 MiB in a store's running jobs instead of 96. My first run showed 0.13 s, because the library that delays the syncs was not loaded; the script now requires it.
 
-Two cases failed, both while the host withheld much CPU time, and were not repeated. Without `syncfs`, the p99 was 17 s, or 8.9 s with one round of syncs, and the ground used three times the CPU time.
+Two cases failed, both while the host withheld much CPU time, and were not repeated on a quiet one. Without `syncfs`, the p99 was 17 s (15 s with all changes, shared), or 8.9 s with one round of syncs, and the ground used three times the CPU time.
 With MinIO and also a catalog whose syncs take 25 ms, it was 18 s. With a catalog in memory, MinIO gave 0.27 s.
 
 The scripts for the old design's cliffs pass (shared): 352 deliveries a second from S3, 967 files of 270 kB a second, 1,653 beside 1.7 GB of dirty pages, and 0.4 s for a small file behind a large one.
@@ -46,7 +46,12 @@ After a store's return no file is left to drain, because the other store has tak
 
 `measure_large_catalog.py` fills 17 GB, which a ground node indexes at 39,000 releases a second. In place of a limit on memory, it drops the file from the page cache ten times a second.
 
-LARGE
+| Shared | Empty, files a second | Full | One satellite, s | Tenant, satellite and band, s |
+| --- | --- | --- | --- | --- |
+| The claim reads each ID's index page under the write lock | 1,740 | 661 | 0.77 | 1.9 |
+| Each batch first reads those pages on its own connection | 3,100; 2,246; 2,607 | 1,152; 1,741; 1,213 | 0.20 to 0.27 | 0.61 to 0.84 |
+
+The ratio was 0.38, and is now 0.37 to 0.78, so the noise exceeds the gain, and the target of a half is not shown. The queries did not change; the disk was less busy. Pages by time or product take under 0.1 s.
 
 A later run put all rows into one session, whose archive read them at once, until the kernel killed the node at 82 GB. Real sessions end at 50,000 proposals, so that was the benchmark's fault.
 
