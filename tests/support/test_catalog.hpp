@@ -39,7 +39,8 @@ class TestCatalog : public OpenCatalog {
     run_write(
         {{"INSERT INTO epochs VALUES ($1, 0)", {epoch_}},
          {"INSERT INTO cursor_limits SELECT tenant, $1, MAX(sequence) FROM releases GROUP BY tenant", {epoch_}},
-         {"UPDATE catalog_state SET epoch = $1, loss_epoch = $1, is_recovered = 1, incarnation = get_incarnation()",
+         {"UPDATE catalog_state SET epoch = $1, loss_epoch = $1, is_recovered = 1, incarnation = get_incarnation(),"
+          " complete_history_id = get_history_id()",
           {epoch_}}});
   }
 

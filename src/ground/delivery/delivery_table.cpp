@@ -66,7 +66,9 @@ Result<Backlog> read_backlog(const CatalogReader& reader, const std::string& ten
 std::string DeliveryTable::make_query(std::string_view condition) {
   return fmt::format(
       "SELECT ready_time, deliveries.sequence, state, repetition_count, destination, path, handle, session_id,"
-      " (SELECT loss_epoch FROM catalog_state), {}, "
+      // A delivery can start on a restored catalog before a ground node has recovered it.
+      " (SELECT CASE WHEN complete_history_id = get_history_id() THEN loss_epoch ELSE epoch + 1 END"
+      " FROM catalog_state), {}, "
       "location FROM "
       "deliveries"
       " JOIN releases ON releases.tenant = deliveries.tenant AND releases.sequence = deliveries.sequence"

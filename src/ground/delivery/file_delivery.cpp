@@ -112,7 +112,7 @@ Result<std::optional<DeliveryCopy>> FileDelivery::find_earlier_copy(const Delive
     return std::nullopt;
   Destination& destination = *targets_.destination;
   for (const std::string& path : list_candidate_paths(delivery.release.record)) {
-    if (free_path && path == **free_path) break;
+    if (free_path && path == **free_path) continue;  // The tenant may have freed it after a copy to a later path.
     ASSIGN_OR_RETURN(const bool has_copy, destination.has_content(path, *delivery.release.record.release));
     if (has_copy) return DeliveryCopy{destination.get_location(), path};
   }

@@ -31,22 +31,29 @@ class CommandTrial {
     for (NodeId id = fleet_.ground_id; id < fleet_.processes.size(); ++id) fleet_.processes[id]->reaches_store = true;
     set_contact(true);
     run_consumer(60s, /*may_crash=*/false);
-    // A lost upload occupies its file's name until the satellite's timeouts have reached their maximum.
-    for (int count = 0; is_catalog_restored_ && count < 15 && has_unfinished_command(); ++count)
+    // The satellite cannot tell an upload that a restore has lost from one whose ground node is down. It blocks the
+    // file's name until its timeout, and keeps its partial file for a further 15 minutes of probes.
+    const bool has_lost_upload = std::ranges::any_of(
+        versions_, [](const Version& version) { return version.may_be_lost_after_sending() && !version.is_taken; });
+    for (int count = 0; has_lost_upload && count < 15 && has_unfinished_command(); ++count)
       run_consumer(60s, /*may_crash=*/false);
     for (NodeId id = fleet_.ground_id; id < fleet_.processes.size(); ++id) check_states(*fleet_.processes[id]->queue);
-    // The satellite keeps the partial file of a lost command, which it takes for an interrupted one.
-    if (has_partial_file() && !is_catalog_restored_) add_violation("a partial file remains");
+    for (int count = 0; has_lost_upload && count < 30 && has_partial_file(); ++count)
+      run_consumer(60s, /*may_crash=*/false);
+    if (has_partial_file()) add_violation("a partial file remains");
   }
 
  private:
   struct Version {
     std::optional<std::uint64_t> confirmed_id;
+    std::uint64_t sequence = 0;
     bool may_be_withdrawn = false;
     bool may_have_been_sent = false;
     bool is_withdrawn = false;  // Before it could be sent.
     bool may_be_lost = false;   // A restored catalog lacks it.
     bool is_taken = false;
+
+    [[nodiscard]] bool may_be_lost_after_sending() const { return may_be_lost && may_have_been_sent; }
   };
 
   FileSystem& get_satellite_files() { return *fleet_.mesh.nodes[kSatellite].file_system; }
@@ -77,7 +84,11 @@ class CommandTrial {
     command.set_expiry_time_ms(command.issue_time_ms() + 168h / 1ms);
     const Result<std::uint64_t> id = fleet_.submit_ordered_command(command);
     Version& version = versions_.emplace_back(Version{.may_have_been_sent = has_contact_});
-    if (id && fleet_.get_ground().queue->get_command(*id).value().is_confirmed()) version.confirmed_id = *id;
+    if (id) {
+      const CommandRecord record = fleet_.get_ground().queue->get_command(*id).value();
+      version.sequence = record.command.body.sequence();
+      if (record.is_confirmed()) version.confirmed_id = *id;
+    }
     result_.counts["confirmed_command"] += version.confirmed_id.has_value();
   }
 
@@ -116,7 +127,6 @@ class CommandTrial {
     ++result_.counts[backup_.version_count == 0 ? "command_catalog_lost" : "command_catalog_restored"];
     fleet_.catalog.restore_snapshot(backup_.disk.take_snapshot());
     fleet_.recover_catalog();
-    is_catalog_restored_ = true;
     for (Version& version : std::span(versions_).subspan(backup_.version_count)) version.may_be_lost = true;
   }
 
@@ -153,6 +163,15 @@ class CommandTrial {
     }
   }
 
+  /// The failure tells the operator to issue the command again.
+  [[nodiscard]] bool is_superseded_by_lost_version(const CommandRecord& record) const {
+    return record.state == CommandState::Failed &&
+           record.outcome.error_code() == static_cast<std::uint32_t>(ErrorCode::Conflict) &&
+           std::ranges::any_of(versions_, [&](const Version& version) {
+             return version.may_be_lost_after_sending() && version.sequence >= record.command.body.sequence();
+           });
+  }
+
   void check_states(const CommandQueue& queue) {
     for (const Version& version : versions_) {
       if (version.is_withdrawn && version.is_taken) add_violation("a withdrawn command has taken effect");
@@ -160,8 +179,7 @@ class CommandTrial {
       const Result<CommandRecord> record = queue.get_command(*version.confirmed_id);
       const CommandState expected = version.is_taken ? CommandState::Succeeded : CommandState::Withdrawn;
       if (record && record->state == expected && (version.is_taken || version.may_be_withdrawn)) continue;
-      // A lost command may have used its sequence number. The failure tells the operator to issue it again.
-      if (is_catalog_restored_ && record && record->state == CommandState::Failed && !version.is_taken) continue;
+      if (record && !version.is_taken && is_superseded_by_lost_version(*record)) continue;
       add_violation(fmt::format("confirmed command {:016x} is {}, and has {}taken effect{}", *version.confirmed_id,
                                 record ? to_string(record->state) : "lost", version.is_taken ? "" : "not ",
                                 record ? ": " + record->outcome.text() : ""));
@@ -181,7 +199,6 @@ class CommandTrial {
   std::vector<Version> versions_;
   std::size_t newest_index_ = 0;
   bool has_contact_ = false;
-  bool is_catalog_restored_ = false;
 };
 
 }  // namespace

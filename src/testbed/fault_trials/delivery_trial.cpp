@@ -33,8 +33,8 @@ struct CommandProcess {
 
 class DeliveryTrial {
  public:
-  DeliveryTrial(std::uint64_t seed, TrialResult& result)
-      : result_(result), random_(derive_seed(seed, 3)), disk_(seed) {}
+  DeliveryTrial(std::uint64_t seed, TrialResult& result, double pause_probability)
+      : result_(result), pause_probability_(pause_probability), random_(derive_seed(seed, 3)), disk_(seed) {}
 
   void run_trial() {
     SimulatedCatalog other_catalog;
@@ -50,13 +50,14 @@ class DeliveryTrial {
     const int outage_end_step = step_ + (draw_fault("long_tenant_outage", 0.3) ? 3 : 0);
     for (; step_ < outage_end_step + kRecoveryStepCount; ++step_) {
       is_tenant_down_ = step_ < outage_end_step;
-      now_ += std::chrono::days(100);
+      now_ += 1min;
       wall_time_ += std::chrono::days(100);
       release_files(/*node=*/0, unacknowledged_files_.size());
       log_result("the reader", read_log());
+      failed_ids_.clear();
       log_result("the delivery", deliver_files());
+      if (step_ == outage_end_step + kRecoveryStepCount / 2) resolve_failed_deliveries();
     }
-    if (is_catalog_restored_) repeat_missing_deliveries();
     unacknowledged_files_ = files_;
     release_files(/*node=*/0, files_.size());
     finish_checks();
@@ -74,6 +75,7 @@ class DeliveryTrial {
     files_[file_id] = release;
     tenant_.expect_file(file_id, product_id);
     log_counts_[file_id] = 0;
+    max_log_counts_[file_id] = 1;
   }
 
   bool draw_fault(const char* name, double probability) {
@@ -105,20 +107,42 @@ class DeliveryTrial {
 
   /// The processes keep running. Without a backup, the catalog is lost.
   void back_up_or_restore_catalog() {
-    if (random_.draw_event(0.1)) catalog_backup_ = catalog_.take_snapshot();
+    if (random_.draw_event(0.1)) {
+      catalog_backup_ = catalog_.take_snapshot();
+      tenant_.record_catalog_backup();
+      result_.log += fmt::format("delivery step {}: catalog_backup\n", step_);
+    }
     if (!draw_fault(catalog_backup_ ? "catalog_restored" : "catalog_lost", 0.05)) return;
     catalog_.restore_snapshot(catalog_backup_ ? catalog_backup_->take_snapshot() : SimulatedDisk(0));
     is_catalog_restored_ = true;
-    tenant_.expect_catalog_restore();
+    tenant_.record_catalog_restore();
+    // Without an adoption, a listing can repeat only the releases that the backup lacks.
+    for (const auto& [file_id, count] : log_counts_) {
+      const auto rows = catalog_.get_database().read_rows(
+          {"SELECT 1 FROM releases JOIN files USING (file_number) WHERE file_id = $1", {file_id}});
+      if (!rows || rows->empty()) max_log_counts_[file_id] = count + 1;
+    }
     delivery_.reset();  // It must register its start again.
   }
 
-  /// As the operator, for a delivery that cannot tell whether the tenant has had the file.
-  void repeat_missing_deliveries() {
-    for (const auto& [file_id, count] : log_counts_) {
-      if (!tenant_.has_event(file_id) && delivery_ && delivery_->scheduler)
-        log_result("--again", delivery_->scheduler->deliver_named_file(file_id, /*should_repeat=*/true));
+  /// As the operator after a restore: `--again`, or `--abandon` if retention has removed the delivered file.
+  void resolve_failed_deliveries() {
+    for (const std::string& file_id : std::set(failed_ids_)) {
+      if (!tenant_.has_lost_change(file_id)) continue;
+      DeliveryScheduler& scheduler = *delivery_.value().scheduler;
+      if (is_stored(file_id)) {
+        tenant_.expect_repetition(file_id);
+        log_result("--again", scheduler.deliver_named_file(file_id, /*should_repeat=*/true));
+      } else {
+        tenant_.expect_abandonment(file_id);
+        log_result("--abandon", scheduler.abandon_named_file(file_id));
+      }
     }
+  }
+
+  bool is_stored(const std::string& file_id) {
+    return observer_->has_path(fmt::format("{}/{}/{}", is_store_swapped_ ? "original" : kStore, kTenant, file_id)) ==
+           true;
   }
 
   /// Mounts another fleet's store at kStore, or the original again.
@@ -128,9 +152,21 @@ class DeliveryTrial {
     is_store_swapped_ = !is_store_swapped_;
   }
 
+  /// Runs a second delivery process without faults, while the first one is paused in an operation.
+  void run_second_delivery() {
+    is_paused_ = true;
+    std::optional<CommandProcess> process;
+    if (start_delivery(process)) {
+      while (process->scheduler->run_step(now_, wall_time_) == true) continue;
+    }
+    is_paused_ = false;
+  }
+
   Result<> inject_fault(SimulatedFileSystem& file_system) {
+    if (is_paused_) return {};
+    if (is_delivering_ && pause_probability_ > 0 && draw_fault("pause", pause_probability_)) run_second_delivery();
     if (!file_system.is_killed() && random_.draw_event(fault_probability_)) {
-      if (may_swap_stores_ && !is_store_swapped_ && draw_fault("store_swapped", 0.2)) {
+      if (is_delivering_ && !is_store_swapped_ && draw_fault("store_swapped", 0.2)) {
         swap_stores();
         return {};
       }
@@ -168,8 +204,11 @@ class DeliveryTrial {
     guard.set_known_stores(known_stores_[node], /*is_urgent=*/true, wall_time_);
     const Result<> check = guard.check_catalog().and_then([&] { return guard.check_store(0); });
     log_result("a ground node", check);
-    if (!check && check.error().code == ErrorCode::Conflict && is_catalog_restored_)
+    if (!check && check.error().code == ErrorCode::Conflict && is_catalog_restored_) {
       log_result("the adoption", guard.adopt_stores(std::nullopt, /*may_create=*/false));
+      // The catalog lacks an epoch, so a cursor from before that epoch restarts.
+      for (const auto& [file_id, log_count] : log_counts_) max_log_counts_[file_id] = log_count + 1;
+    }
     std::vector<std::string> file_ids;
     for (const auto& [file_id, release] : unacknowledged_files_)
       file_ids.insert(file_ids.begin() + static_cast<int>(random_.draw_below(file_ids.size() + 1)), file_id);
@@ -228,11 +267,12 @@ class DeliveryTrial {
     return {};
   }
 
-  Result<> start_delivery() {
-    CommandProcess& process = delivery_.emplace(start_command());
+  Result<> start_delivery(std::optional<CommandProcess>& delivery) {
+    CommandProcess& process = delivery.emplace(start_command());
     process.table = std::make_unique<DeliveryTable>(*process.catalog, kTenant);
     RETURN_IF_ERROR(process.table->register_start(std::nullopt));
     const auto report_failure = [this](std::string_view /*step*/, const std::string& subject, const Error& error) {
+      failed_ids_.insert(subject);
       log_result(subject, Result<>(tl::unexpect, error));
     };
     process.scheduler = std::make_unique<DeliveryScheduler>(
@@ -247,11 +287,16 @@ class DeliveryTrial {
   }
 
   Result<> deliver_files() {
-    if (!delivery_ || !delivery_->scheduler || delivery_->file_system->is_killed()) RETURN_IF_ERROR(start_delivery());
+    if (!delivery_ || !delivery_->scheduler || delivery_->file_system->is_killed())
+      RETURN_IF_ERROR(start_delivery(delivery_));
     for (bool has_more = true; has_more;) {
-      may_swap_stores_ = true;
+      is_delivering_ = true;
       const Result<bool> result = delivery_->scheduler->run_step(now_, wall_time_);
-      may_swap_stores_ = false;
+      is_delivering_ = false;
+      for (const auto& [file_id, record] : records_) {
+        if (!tenant_.has_event(file_id) && !is_stored(file_id))
+          result_.violations.push_back({Promise::VerifiedDelivery, file_id + " is removed before its delivery"});
+      }
       ASSIGN_OR_RETURN(has_more, result);
     }
     return {};
@@ -259,19 +304,21 @@ class DeliveryTrial {
 
   void finish_checks() {
     for (const auto& [file_id, count] : log_counts_) {
-      if (is_catalog_restored_ ? count == 0 : count != 1)
+      if (count == 0 || count > max_log_counts_.at(file_id))
         result_.violations.push_back(
             {Promise::IntactSingleRelease, fmt::format("the release log lists {} {} times", file_id, count)});
     }
     for (const auto& [file_id, release] : unacknowledged_files_)
       result_.violations.push_back({Promise::Drain, file_id + " gets no receipt"});
     tenant_.finish_checks();
-    if (is_catalog_restored_) return;  // A file that awaits the operator's --abandon stays in the store.
+    for (const std::string& subject : failed_ids_)
+      result_.violations.push_back({Promise::Drain, fmt::format("the delivery of {} still fails", subject)});
     for (const auto& [path, content] : read_tree(*observer_, fmt::format("{}/{}", kStore, kTenant)))
       result_.violations.push_back({Promise::Drain, fmt::format("{}{} outlasts its retention", kTenant, path)});
   }
 
   TrialResult& result_;
+  const double pause_probability_;
   RandomChoices random_;
   SimulatedDisk disk_;
   SimulatedCatalog catalog_;
@@ -281,7 +328,8 @@ class DeliveryTrial {
   int step_ = 0;
   TimePoint now_;
   WallTime wall_time_ = kSimulatedWallClock.to_wall_time(to_virtual_time(0));
-  bool may_swap_stores_ = false;
+  bool is_delivering_ = false;
+  bool is_paused_ = false;
   bool is_store_swapped_ = false;
   bool is_tenant_down_ = false;
   bool is_product_cancelled_ = false;
@@ -295,7 +343,9 @@ class DeliveryTrial {
   std::optional<GroundProcess> grounds_[2];
   KnownStores known_stores_[2];
   std::string cursor_;
-  std::map<std::string, int> log_counts_;  // By file ID.
+  std::map<std::string, int> log_counts_;      // By file ID.
+  std::map<std::string, int> max_log_counts_;  // By file ID.
+  std::set<std::string> failed_ids_;           // Of files and products, in the latest recovery step.
   SimulatedTenant tenant_{result_, /*is_bucket=*/random_.draw_event(0.5), [this] {
                             return is_tenant_down_ ? make_error(ErrorCode::Io, "the tenant is down")
                                                    : inject_fault(*delivery_.value().file_system);
@@ -305,6 +355,8 @@ class DeliveryTrial {
 
 }  // namespace
 
-void run_delivery_trial(std::uint64_t seed, TrialResult& result) { DeliveryTrial(seed, result).run_trial(); }
+void run_delivery_trial(std::uint64_t seed, TrialResult& result, double pause_probability) {
+  DeliveryTrial(seed, result, pause_probability).run_trial();
+}
 
 }  // namespace crossflow

@@ -7,6 +7,7 @@ namespace crossflow {
 
 /// Runs the stores of two ground nodes, a log reader and a delivery process on one simulated disk and catalog. Adds to
 /// `result`.
-void run_delivery_trial(std::uint64_t seed, TrialResult& result);
+/// With `pause_probability` for each operation of the delivery, a second process runs in the meantime.
+void run_delivery_trial(std::uint64_t seed, TrialResult& result, double pause_probability = 0);
 
 }  // namespace crossflow

@@ -30,27 +30,46 @@ class SimulatedTenant final : public Destination {
 
   /// `product_id` may be empty.
   void expect_file(const std::string& file_id, const std::string& product_id) { products_[file_id] = product_id; }
-  /// From now on, copies and events may repeat, and a staged copy or a product may be forgotten (docs/catalog.md).
-  void expect_catalog_restore() { is_catalog_restored_ = true; }
+  void record_catalog_backup() { backup_history_ = history_; }
+  /// Excuses one repetition of each copy and event since the backup, and the staged copies that began since then.
+  void record_catalog_restore();
+  /// Returns whether a restored catalog lacks a change of the file's copies. Only such a file may need the operator.
+  [[nodiscard]] bool has_lost_change(const std::string& file_id) const { return lost_change_ids_.contains(file_id); }
+  /// Excuses the copy and the event of an `--again`.
+  void expect_repetition(const std::string& file_id);
+  /// The file's product then needs no completion event.
+  void expect_abandonment(const std::string& file_id) { abandoned_products_.insert(products_.at(file_id)); }
   [[nodiscard]] bool has_event(const std::string& file_id) const {
-    return events_.contains("file.delivered of " + file_id);
+    return event_times_.contains("file.delivered of " + file_id);
   }
   /// Reports what is missing, and what is still staged.
   void finish_checks();
 
  private:
+  /// What the catalog can know of. A restore reverts it.
+  struct History {
+    std::set<std::string> handles;
+    std::set<std::string> copied_ids;
+    std::map<std::string, std::string> event_data;  // By type and file or product ID.
+    std::map<std::string, int> change_counts;       // Publications and removals of copies, by file ID.
+  };
+
   [[nodiscard]] bool is_occupied(const std::string& path) const;
 
   TrialResult& result_;
   const bool is_bucket_;
-  bool is_catalog_restored_ = false;
   const std::function<Result<>()> inject_fault_;
   std::map<std::string, std::string> products_;  // By file ID.
   std::size_t handle_count_ = 0;
+  std::set<std::string> ended_handles_;
   std::map<std::string, std::string> staged_contents_;   // By handle.
   std::map<std::string, std::string> visible_contents_;  // By path.
   std::set<std::string> copied_ids_;
-  std::map<std::string, std::string> events_;  // By type and file or product ID.
+  std::map<std::string, WallTime> event_times_;  // By type and file or product ID.
+  History history_;
+  History backup_history_;
+  std::set<std::string> lost_change_ids_;
+  std::set<std::string> abandoned_products_;
 };
 
 }  // namespace crossflow
