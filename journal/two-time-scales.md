@@ -74,6 +74,9 @@ The large fleets have `core_slowdown = 5`, compact domains, scale 0.01, polls of
 
 The run with 6,000 had the final constants, but selected local rounds by a switch, and lacked the takeover of a dead coordinator's domain. No node fails in it.
 
+At 600 satellites with `core_slowdown = 5`, which needs no local rounds, `full_size` (seed 9151) has .948 / .851, and `urgent` (seed 303) .947 / .932.
+The latter's urgent and small p99 are 29.3 and 34.9 s, where the shares allow 23.5 and 31.3 s.
+
 **With a fast solver, local rounds lose.** The first version lowered the worst share from .936 to .920 on `quarter_saturated`, and from .908 to .896 on `quarter_narrow_mesh`, and lengthened the small files' p99 by a third.
 The plan is then as fresh as a local round, and only the plan's parts fit together. Running them whenever slow links lengthen the period gained nothing either: 146 of 151 random fleets passed both ways.
 
@@ -87,7 +90,8 @@ The simulator does not charge a local round, which takes about 0.13 ms for 60 sa
 ## What remains
 
 1. Repeat the large fleets on more seeds, and with faults. `large` and `giant` in `benchmarks/mesh` are those scenarios. The 600-satellite profiles keep their domains of two planes.
-2. Random fleets still miss their target with a fast solver. Most have churn on a ring or a chain, or over 30 tenants. None was traced here.
+2. Random fleets still miss their target with a fast solver. Of 404 with up to 40 satellites (from seed 720001), 10 violate promise 4, and the target is 1%. Most have churn, and none was traced.
+   Seed 720084, with a slow backhaul, has .581 / .317. It passes on b5c03bc0, and already fails without local rounds, so a later change of the data path is the likely cause.
 3. A new border link, or a merge, waits for the next plan. A local round could use it at once if the neighbor announced its distance. That is the likely cause of the failures on rings with a slow solver.
 4. Every coordinator still solves the plan. One planner with a standby would free the others' cores, and remove the flooded summaries and the digests. It saves no delay.
 5. Let `simulate-fleets` draw a solver time, so that local rounds are in the random tests. `LocalRoundsTest` covers them without data packets. Their limits were calibrated without that time.
