@@ -61,6 +61,11 @@ class BlobStore {
   virtual Result<> sync_records(const std::string& /*directory*/) { return {}; }
   /// Returns the names of the direct children in any order; none if `directory` is absent.
   virtual Result<std::vector<std::string>> list_entries(const std::string& directory) = 0;
+  /// As list_entries(). A bucket passes one page at a time, and a name can then repeat.
+  using EntryVisitor = std::function<Result<>(const std::vector<std::string>&)>;
+  virtual Result<> visit_entries(const std::string& directory, const EntryVisitor& visit) {
+    return list_entries(directory).and_then(visit);
+  }
   /// Succeeds if there is nothing to remove.
   virtual Result<> remove_record(const std::string& key) = 0;
   /// Fails unless the store takes a write, and has space for `byte_count` bytes of content.

@@ -80,21 +80,30 @@ class S3BlobStore final : public BlobStore {
   }
 
   Result<std::vector<std::string>> list_entries(const std::string& directory) override {
-    const std::string prefix = get_full_key(directory) + "/";
     std::set<std::string> names;
-    RETURN_IF_ERROR(visit_pages(
+    RETURN_IF_ERROR(visit_entries(directory, [&](const std::vector<std::string>& page) {
+      names.insert(page.begin(), page.end());
+      return Result<>();
+    }));
+    return std::vector(names.begin(), names.end());
+  }
+
+  Result<> visit_entries(const std::string& directory, const EntryVisitor& visit) override {
+    const std::string prefix = get_full_key(directory) + "/";
+    return visit_pages(
         {.method = "GET",
          .query = {{"list-type", "2"}, {"prefix", prefix}, {"delimiter", "/"}, {"encoding-type", "url"}}},
         {{"continuation-token", "NextContinuationToken"}}, [&](pugi::xml_node page) {
+          std::vector<std::string> names;
           for (const auto& [element, field] : {std::pair("Contents", "Key"), std::pair("CommonPrefixes", "Prefix")}) {
             for (const auto item : page.children(element)) {
               const std::string key = get_listed_key(page, item.child_value(field));
               if (key.starts_with(prefix) && key.size() > prefix.size())
-                names.insert(key.substr(prefix.size(), key.find('/', prefix.size()) - prefix.size()));
+                names.push_back(key.substr(prefix.size(), key.find('/', prefix.size()) - prefix.size()));
             }
           }
-        }));
-    return std::vector(names.begin(), names.end());
+          return visit(names);
+        });
   }
 
   Result<> remove_record(const std::string& key) override {
@@ -244,7 +253,7 @@ class S3BlobStore final : public BlobStore {
 
   /// `markers` maps each query parameter that selects the next page to the element that holds its value.
   Result<> visit_pages(S3Request request, const std::map<std::string, const char*>& markers,
-                       const std::function<void(pugi::xml_node)>& visit_page) {
+                       const std::function<Result<>(pugi::xml_node)>& visit_page) {
     while (true) {
       ASSIGN_OR_RETURN(const auto response, client_.send_request(request));
       pugi::xml_document document;
@@ -252,7 +261,7 @@ class S3BlobStore final : public BlobStore {
       const pugi::xml_node page = document.document_element();
       if (!is_valid || !page.child("IsTruncated"))
         return make_error(ErrorCode::Unavailable, "the reply of {} is not a complete list", get_location());
-      visit_page(page);
+      RETURN_IF_ERROR(visit_page(page));
       if (!page.child("IsTruncated").text().as_bool()) return {};
       const auto previous_query = request.query;
       for (const auto& [parameter, element] : markers) {
@@ -275,6 +284,7 @@ class S3BlobStore final : public BlobStore {
             if (get_listed_key(page, item.child_value("Key")) == key)
               uploads.push_back({attempt, item.child_value("UploadId")});
           }
+          return Result<>();
         }));
     for (const Upload& upload : uploads) RETURN_IF_ERROR(get_multipart(upload).abort_upload());
     return {};

@@ -169,17 +169,12 @@ class ExportedLogSource final : public ReleaseSource {
     ASSIGN_OR_RETURN(cursors::LogCursor cursor, parse_log_cursor(query, *store_));
     RETURN_IF_ERROR(read_head());
     ReleasePage page{.cursor = query.cursor};
-    const bool has_same_lineage = cursor.lineage_id() == head_.lineage_id();
-    if (has_same_lineage && cursor.epoch() > head_.epoch()) return page;
+    if (cursor.lineage_id() == head_.lineage_id() && cursor.epoch() > head_.epoch()) return page;
+    RETURN_IF_ERROR(advance_epoch(cursor, head_.lineage_id(), std::max<std::int64_t>(head_.epoch(), 1), tenant_,
+                                  [&](const std::string&, std::int64_t epoch) {
+                                    return find_retained_sequence(head_, head_.lineage_id(), epoch);
+                                  }));
     auto& positions = *cursor.mutable_positions();
-    if (!has_same_lineage) positions.clear();
-    for (auto& [tenant, position] : positions) {
-      if (cursor.epoch() < head_.epoch())
-        limit_position(position,
-                       tenant != tenant_ ? 0 : find_retained_sequence(head_, cursor.lineage_id(), cursor.epoch()));
-    }
-    cursor.set_lineage_id(head_.lineage_id());
-    cursor.set_epoch(std::max<std::int64_t>(head_.epoch(), 1));
     if (!positions.contains(tenant_) && head_.last_page().max_release_time() >= cursor.start_time()) {
       ASSIGN_OR_RETURN(const std::int64_t sequence, find_start_sequence(cursor.start_time()));
       positions[tenant_].set_sequence(sequence);

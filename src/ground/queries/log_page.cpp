@@ -8,31 +8,14 @@ namespace {
 
 using cursors::LogCursor;
 
-/// Moves each position before the releases that the recoveries since the cursor's epoch may have renumbered.
-/// The result must not show the length of another log than that of `selected_tenant`.
-Result<> advance_epoch(const CatalogReader& catalog, const std::optional<std::string>& selected_tenant,
-                       LogCursor& cursor) {
-  if (cursor.lineage_id() != catalog.get_lineage_id()) {
-    cursor.clear_positions();
-  } else if (cursor.epoch() > catalog.get_epoch()) {
-    return make_error(ErrorCode::Unavailable, "the cursor is newer than the catalog, which a ground node must recover");
-  } else if (cursor.epoch() < catalog.get_epoch()) {
-    for (auto& [tenant, position] : *cursor.mutable_positions()) {
-      if (selected_tenant && tenant != *selected_tenant) {
-        limit_position(position, 0);
-        continue;
-      }
-      ASSIGN_OR_RETURN(const auto rows,
-                       catalog.read_rows({"SELECT MIN(COALESCE(last_sequence, 0)) FROM epochs"
-                                          " LEFT JOIN cursor_limits ON tenant = $1"
-                                          " AND cursor_limits.epoch = epochs.epoch WHERE epochs.epoch > $2",
-                                          {tenant, cursor.epoch()}}));
-      limit_position(position, rows[0][0].get_integer());
-    }
-  }
-  cursor.set_lineage_id(catalog.get_lineage_id());
-  cursor.set_epoch(catalog.get_epoch());
-  return {};
+Result<std::int64_t> find_retained_sequence(const CatalogReader& catalog, const std::string& tenant,
+                                            std::int64_t epoch) {
+  ASSIGN_OR_RETURN(const auto rows,
+                   catalog.read_rows({"SELECT MIN(COALESCE(last_sequence, 0)) FROM epochs"
+                                      " LEFT JOIN cursor_limits ON tenant = $1"
+                                      " AND cursor_limits.epoch = epochs.epoch WHERE epochs.epoch > $2",
+                                      {tenant, epoch}}));
+  return rows[0][0].get_integer();
 }
 
 /// Gives a position to each tenant that can have one. Returns the number of later releases of those that have any.
@@ -59,40 +42,62 @@ Result<std::map<std::string, std::size_t>> count_unread_releases(const CatalogRe
   return counts;
 }
 
-Result<LogCursor> convert_cursor(const ReleaseQuery& query, BlobStore& first_store) {
-  LogCursor cursor;
-  ASSIGN_OR_RETURN(const auto tenants, list_cursor_tenants(query.cursor));
-  for (const std::string& tenant : tenants) {
+/// The reader of one tenant may have no access to the index of another, whose part therefore stays unconverted.
+Result<> convert_legacy_positions(const ReleaseQuery& query, BlobStore& first_store, LogCursor& cursor) {
+  const auto legacy_cursors = cursor.legacy_cursors();
+  for (const auto& [tenant, text] : legacy_cursors) {
     if (tenant != query.filter.tenant.value_or(tenant)) continue;
-    ASSIGN_OR_RETURN(const PassedReleases passed, convert_legacy_cursor(first_store, query.cursor, tenant));
+    RETURN_IF_ERROR(validate_tenant_name(tenant));
+    ASSIGN_OR_RETURN(const PassedReleases passed, convert_legacy_cursor(first_store, text, tenant));
+    cursor.mutable_legacy_cursors()->erase(tenant);
     if (passed.bounds.empty()) continue;
-    cursor.set_lineage_id(passed.lineage_id);
-    cursor.set_epoch(passed.epoch);
+    if (cursor.epoch() == 0) cursor.set_lineage_id(passed.lineage_id);
+    if (cursor.lineage_id() != passed.lineage_id) continue;
+    cursor.set_epoch(std::max(cursor.epoch(), passed.epoch));
     LogCursor::Position& position = (*cursor.mutable_positions())[tenant];
     const bool has_prefix = passed.bounds[0] == 1;
+    position.set_epoch(passed.epoch);
     position.set_sequence(has_prefix ? passed.bounds[1] : 0);
-    position.mutable_passed_bounds()->Add(passed.bounds.begin() + (has_prefix ? 2 : 0), passed.bounds.end());
+    position.mutable_passed_bounds()->Assign(passed.bounds.begin() + (has_prefix ? 2 : 0), passed.bounds.end());
   }
-  return cursor;
+  return {};
 }
 
 }  // namespace
 
-void limit_position(LogCursor::Position& position, std::int64_t retained_sequence) {
-  position.set_sequence(std::min(position.sequence(), retained_sequence));
-  if (!position.passed_bounds().empty() && *position.passed_bounds().rbegin() > retained_sequence)
-    position.clear_passed_bounds();
+Result<> advance_epoch(LogCursor& cursor, std::int64_t lineage_id, std::int64_t epoch,
+                       const std::optional<std::string>& selected_tenant, const RetainedSequenceQuery& find_retained) {
+  if (cursor.lineage_id() != lineage_id) cursor.clear_positions();
+  for (auto& [tenant, position] : *cursor.mutable_positions()) {
+    const std::int64_t position_epoch = position.epoch() != 0 ? position.epoch() : cursor.epoch();
+    const bool is_selected_tenant = tenant == selected_tenant.value_or(tenant);
+    position.set_epoch(is_selected_tenant ? 0 : position_epoch);
+    if (!is_selected_tenant || position_epoch >= epoch) continue;
+    ASSIGN_OR_RETURN(const std::int64_t retained_sequence, find_retained(tenant, position_epoch));
+    position.set_sequence(std::min(position.sequence(), retained_sequence));
+    if (!position.passed_bounds().empty() && *position.passed_bounds().rbegin() > retained_sequence)
+      position.clear_passed_bounds();
+  }
+  cursor.set_lineage_id(lineage_id);
+  cursor.set_epoch(epoch);
+  return {};
 }
 
 Result<LogCursor> parse_log_cursor(const ReleaseQuery& query, BlobStore& first_store) {
   if (query.filter.period.end_time != WallTime::max())
     return make_error(ErrorCode::InvalidArgument, "a listing in the order of the log cannot have an end time");
-  if (query.cursor.starts_with('{')) return convert_cursor(query, first_store);
+  if (query.cursor.starts_with('{')) {
+    LogCursor cursor;
+    ASSIGN_OR_RETURN(const auto parts, split_legacy_cursor(query.cursor));
+    cursor.mutable_legacy_cursors()->insert(parts.begin(), parts.end());
+    return convert_legacy_positions(query, first_store, cursor).map([&] { return cursor; });
+  }
   ASSIGN_OR_RETURN(LogCursor cursor, parse_cursor<LogCursor>(query.cursor, [](const LogCursor& parsed) {
                      return parsed.epoch() > 0 && std::ranges::all_of(parsed.positions(), [](const auto& entry) {
                               return entry.second.sequence() >= 0;
                             });
                    }));
+  RETURN_IF_ERROR(convert_legacy_positions(query, first_store, cursor));
   for (auto& [tenant, position] : *cursor.mutable_positions()) {
     if (!position.passed_bounds().empty() && *position.passed_bounds().rbegin() <= position.sequence())
       position.clear_passed_bounds();
@@ -120,7 +125,10 @@ Result<ReleasePage> read_log_page(const CatalogReader& catalog, const ReleaseQue
   const ReleaseFilter& filter = query.filter;
   ASSIGN_OR_RETURN(BlobStore* const first_store, catalog.get_first_store());
   ASSIGN_OR_RETURN(LogCursor cursor, parse_log_cursor(query, *first_store));
-  RETURN_IF_ERROR(advance_epoch(catalog, filter.tenant, cursor));
+  if (cursor.lineage_id() == catalog.get_lineage_id() && cursor.epoch() > catalog.get_epoch())
+    return make_error(ErrorCode::Unavailable, "the cursor is newer than the catalog, which a ground node must recover");
+  RETURN_IF_ERROR(advance_epoch(cursor, catalog.get_lineage_id(), catalog.get_epoch(), filter.tenant,
+                                std::bind_front(find_retained_sequence, std::cref(catalog))));
   ASSIGN_OR_RETURN(const auto tenants, catalog.select_tenants(filter.tenant));
   ASSIGN_OR_RETURN(const auto unread_counts, count_unread_releases(catalog, cursor, tenants));
 

@@ -56,22 +56,24 @@ bool LegacyPosition::has_passed(const LegacyLogEntry& entry) const {
   return omits_old_chains && std::cmp_greater_equal(std::ranges::count_if(heads, is_later), kMaxChainCountPerNode);
 }
 
-Result<std::set<std::string>> list_cursor_tenants(std::string_view text) {
+Result<std::map<std::string, std::string>> split_legacy_cursor(std::string_view text) {
   const Json json = Json::parse(text, nullptr, /*allow_exceptions=*/false);
   if (!json.is_object()) return make_cursor_error();
-  std::set<std::string> tenants;
+  std::map<std::string, Json> parts;
   for (const auto& [key, value] : json.items()) {
     std::string_view fields = key;
     if (std::size_t index = 0; !take_number(fields, '/', index) || !validate_tenant_name(fields))
       return make_cursor_error();
-    tenants.emplace(fields);
+    parts[std::string(fields)][key] = value;
   }
-  return tenants;
+  std::map<std::string, std::string> texts;
+  for (const auto& [tenant, part] : parts) texts[tenant] = part.dump();
+  return texts;
 }
 
 Result<LegacyPositions> parse_legacy_cursor(std::string_view text, const std::string& tenant,
                                             const legacy_log::Index& index) {
-  RETURN_IF_ERROR(list_cursor_tenants(text));
+  RETURN_IF_ERROR(split_legacy_cursor(text));
   const Json json = Json::parse(text);
   LegacyPositions positions;
   for (const auto& [key, value] : json.items()) {
@@ -91,26 +93,34 @@ Result<LegacyPositions> parse_legacy_cursor(std::string_view text, const std::st
 }
 
 Result<PassedReleases> convert_legacy_cursor(BlobStore& first_store, std::string_view text, const std::string& tenant) {
-  const std::string key = get_legacy_index_key(tenant);
-  ASSIGN_OR_RETURN(const auto record, first_store.read_record(key));
-  legacy_log::Index index;
-  if (record && (!parse_checked_record(*record, index) || index.chain_indices_size() != index.entry_numbers_size())) {
-    return make_error(ErrorCode::Corrupt, "{}/{}/{} is damaged; start a new cursor with --since",
+  const auto make_damage_error = [&](const std::string& key) {
+    return make_error(ErrorCode::Corrupt, "{}/{}/{} is absent or damaged; start a new cursor with --since",
                       first_store.get_location(), kStoreStateDirectory, key);
-  }
+  };
+  ASSIGN_OR_RETURN(const auto record, first_store.read_record(get_legacy_index_key(tenant)));
+  legacy_log::Index index;
+  if (record && !parse_checked_record(*record, index)) return make_damage_error(get_legacy_index_key(tenant));
   ASSIGN_OR_RETURN(LegacyPositions positions, parse_legacy_cursor(text, tenant, index));
   const auto has_heads = [](const auto& position) { return !position.second.heads.empty(); };
   if (!record && std::ranges::any_of(positions, has_heads)) return make_cursor_error();
   PassedReleases passed{index.lineage_id(), index.epoch()};
-  for (int offset = 0; offset < index.entry_numbers_size(); ++offset) {
-    LegacyLogEntry entry{.number = index.entry_numbers(offset)};
-    if (entry.number == 0 || std::cmp_greater_equal(index.chain_indices(offset), index.chains_size())) continue;
-    const legacy_log::Index::Chain& chain = index.chains(static_cast<int>(index.chain_indices(offset)));
-    std::string_view name = chain.name();
-    if (!take_chain_name(name, entry.chain) || !positions[chain.store_index()].has_passed(entry)) continue;
-    if (passed.bounds.empty() || passed.bounds.back() != offset)
-      passed.bounds.insert(passed.bounds.end(), 2, offset + 1);
-    passed.bounds.back() = offset + 1;
+  for (std::int64_t page_number = 0; page_number < index.page_count(); ++page_number) {
+    const std::string key = get_legacy_page_key(tenant, page_number);
+    ASSIGN_OR_RETURN(const auto page_text, first_store.read_record(key));
+    legacy_log::Page page;
+    if (!parse_checked_record(page_text.value_or(""), page) || page.chain_indices_size() != page.entry_numbers_size())
+      return make_damage_error(key);
+    for (int offset = 0; offset < page.entry_numbers_size(); ++offset) {
+      LegacyLogEntry entry{.number = page.entry_numbers(offset)};
+      if (entry.number == 0 || std::cmp_greater_equal(page.chain_indices(offset), page.chains_size())) continue;
+      const legacy_log::Page::Chain& chain = page.chains(static_cast<int>(page.chain_indices(offset)));
+      std::string_view name = chain.name();
+      if (!take_chain_name(name, entry.chain) || !positions[chain.store_index()].has_passed(entry)) continue;
+      const std::int64_t sequence = page_number * kLegacyIndexPageSize + offset + 1;
+      if (passed.bounds.empty() || passed.bounds.back() != sequence - 1)
+        passed.bounds.insert(passed.bounds.end(), 2, sequence);
+      passed.bounds.back() = sequence;
+    }
   }
   return passed;
 }

@@ -1,7 +1,7 @@
 // The cursors of versions 0.2.0 and 0.3.0, which name the last entry that was read of each chain of a release log.
 #pragma once
 
-#include <set>
+#include <map>
 
 #include "base/naming/known_stores.hpp"
 #include "ground/content/blob_store.hpp"
@@ -24,9 +24,13 @@ struct LegacyPosition {
 using LegacyPositions = std::map<std::size_t, LegacyPosition>;  ///< By store index.
 
 inline std::string get_legacy_index_key(const std::string& tenant) { return fmt::format("log/{}/migrated", tenant); }
+inline std::string get_legacy_page_key(const std::string& tenant, std::int64_t page_number) {
+  return fmt::format("{}.{}", get_legacy_index_key(tenant), page_number);
+}
+inline constexpr std::int64_t kLegacyIndexPageSize = 250'000;
 
-/// Returns the tenants that the cursor `text` names. Fails with InvalidArgument if it is damaged.
-Result<std::set<std::string>> list_cursor_tenants(std::string_view text);
+/// Returns the part of the cursor `text` for each tenant. Fails with InvalidArgument if it is damaged.
+Result<std::map<std::string, std::string>> split_legacy_cursor(std::string_view text);
 /// Uses only the summaries of `index`. Fails with InvalidArgument if `text` is damaged.
 Result<LegacyPositions> parse_legacy_cursor(std::string_view text, const std::string& tenant,
                                             const legacy_log::Index& index);

@@ -9,6 +9,12 @@ constexpr std::uint64_t kClaimNumber = 1;
 /// It is no store's copy ID, so a receipt for a release of such a session needs the intact file.
 constexpr const char* kUnprovedCopyId = "unproved";
 
+constexpr std::string_view kVoidOutcome = "void";
+
+std::string get_outcome_key(const auto& file) {
+  return fmt::format("{}/{}/{:d}", file.record.key.file.tenant, file.record.key.file.file_id, file.is_product);
+}
+
 bool is_unproved(const LegacyFile* file) {
   return file->state == LegacyState::Unproved || file->state == LegacyState::Unresolved;
 }
@@ -21,8 +27,8 @@ Result<> JournalImport::import_files(std::span<const LegacyFile* const> files) {
     if (has_imported) continue;
     std::vector<const LegacyFile*> missing_files;
     for (const LegacyFile* file : files) {
-      const FileKey& key = file->record.key.file;
-      if (file->state == LegacyState::Lost || outcomes_[key.tenant].contains({key.file_id, file->is_product})) continue;
+      ASSIGN_OR_RETURN(const auto outcome, outcomes_.find_value(get_outcome_key(*file)));
+      if (file->state == LegacyState::Lost || outcome) continue;
       if (missing_files.empty() || is_unproved(file) == is_unproved(missing_files[0])) missing_files.push_back(file);
     }
     if (missing_files.empty()) return {};
@@ -30,11 +36,8 @@ Result<> JournalImport::import_files(std::span<const LegacyFile* const> files) {
   }
 }
 
-bool JournalImport::is_void(const LegacyFile& file) const {
-  const auto tenant = outcomes_.find(file.record.key.file.tenant);
-  if (tenant == outcomes_.end()) return false;
-  const auto outcome = tenant->second.find({file.record.key.file.file_id, file.is_product});
-  return outcome != tenant->second.end() && outcome->second == ProposalOutcome::Void;
+Result<bool> JournalImport::is_void(const LegacyFile& file) {
+  return outcomes_.find_value(get_outcome_key(file)).map([](const auto& outcome) { return outcome == kVoidOutcome; });
 }
 
 SessionName JournalImport::get_next_session() const {
@@ -71,8 +74,8 @@ Result<bool> JournalImport::import_next_session() {
   RETURN_IF_ERROR(closer_.close_session(session));
   ASSIGN_OR_RETURN(SealedJournal journal, seal_journal(store_.get_blobs(), session, {}));
   for (const Proposal& proposal : journal.proposals) {
-    const FileKey& key = proposal.record.key.file;
-    outcomes_[key.tenant][{key.file_id, proposal.is_product}] = journal.outcomes[proposal.number];
+    const bool is_void = journal.outcomes[proposal.number] == ProposalOutcome::Void;
+    RETURN_IF_ERROR(outcomes_.set_value(get_outcome_key(proposal), is_void ? kVoidOutcome : ""));
   }
   ++session_count_;
   return true;

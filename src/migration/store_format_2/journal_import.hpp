@@ -17,8 +17,7 @@ class JournalImport {
   /// Imports the sessions that exist, and journals those of `files` that they lack. The files belong to one tenant.
   Result<> import_files(std::span<const LegacyFile* const> files);
   /// Returns true if the content of a Staged file turned out to be damaged, or could not be published.
-  [[nodiscard]] bool is_void(const LegacyFile& file) const;
-  void forget_tenant(const std::string& tenant) { outcomes_.erase(tenant); }
+  Result<bool> is_void(const LegacyFile& file);
 
  private:
   [[nodiscard]] SessionName get_next_session() const;
@@ -30,8 +29,7 @@ class JournalImport {
   SessionCloser closer_;
   const std::uint64_t store_index_;
   std::uint64_t session_count_ = 0;
-  /// By tenant, file ID and Proposal::is_product.
-  std::map<std::string, std::map<std::pair<std::string, bool>, ProposalOutcome>> outcomes_;
+  TemporaryMap outcomes_;  // Of each proposal that has been read.
 };
 
 }  // namespace crossflow

@@ -33,9 +33,13 @@ inline bool is_format_1_release(const LedgerRecord& record) {
 /// Returns the tenants that have a ledger, a cancelled product or an entry in `history`.
 Result<std::set<std::string>> list_legacy_tenants(const LegacyStore& store, const LegacyHistory& history);
 
-/// In a fenced store, it moves the content of each Staged file to its blob. Fails with Conflict if a record is damaged,
-/// or if one that `history` lists is missing. For an adopted store, the log's copy replaces such a record.
-Result<std::vector<LegacyFile>> read_legacy_files(const LegacyStore& store, const LegacyHistory& history,
-                                                  const std::string& tenant, const std::stop_token& stop_token);
+using LegacyFileVisitor = std::function<Result<>(std::span<LegacyFile>)>;
+
+/// Passes the files of `tenant` in batches, in the order of their releases. `histories` has one entry for each store.
+/// In a fenced store, it moves the content of each Staged file to its blob. The log's copy replaces a damaged record.
+/// Fails with Conflict if there is none, or if a record that a history lists is missing, unless the store is adopted.
+Result<> visit_legacy_files(std::span<const LegacyStore> stores, std::span<LegacyHistory> histories,
+                            const std::string& tenant, const std::stop_token& stop_token,
+                            const LegacyFileVisitor& visit);
 
 }  // namespace crossflow

@@ -1,11 +1,13 @@
 #include "migration/store_format_2/legacy_operations.hpp"
 
 #include <nlohmann/json.hpp>
+#include <sstream>
 
 #include "base/core/field_parser.hpp"
 #include "base/core/timestamp.hpp"
 #include "base/crypto/sha256.hpp"
 #include "ground/catalog/file_rows.hpp"
+#include "ground/catalog/journal.hpp"
 #include "ground/delivery/delivery_table.hpp"
 #include "ground/delivery/products.hpp"
 #include "ground/queries/entitlement_groups.hpp"
@@ -58,38 +60,57 @@ struct Delivery {
   bool is_member = false;  ///< Its product's records list it as delivered.
 };
 
+struct ProductProgress {
+  explicit ProductProgress(const std::string& text) {
+    std::istringstream(text) >> file_count >> arrival_count >> last_release_time >> event;
+  }
+
+  std::uint64_t file_count = 0;
+  std::uint64_t arrival_count = 0;
+  std::int64_t last_release_time = 0;
+  std::string event;
+};
+
 /// A delivery leaves the records deliveries/TENANT/FILE_ID.staging, .copy, .published and .finished, in that order.
 /// They expire with the content, once the tenant's cursor has passed the release.
-class DeliveryReader {
+class DeliveryReader final : public DeliveryConverter {
  public:
-  DeliveryReader(std::span<const LegacyStore> stores, const std::string& tenant) : stores_(stores), tenant_(tenant) {}
+  DeliveryReader(std::span<const LegacyStore> stores, std::string tenant, StatementSink add_statement)
+      : stores_(stores), tenant_(std::move(tenant)), add_statement_(std::move(add_statement)) {}
 
-  Result<> convert_records(std::span<const LegacyFile> files, const legacy_log::Index& log_index,
-                           const StatementSink& add_statement) {
-    RETURN_IF_ERROR(read_position(log_index));
+  Result<> add_files(std::span<const LegacyFile> files) override {
+    RETURN_IF_ERROR(load_names(files));
     std::vector<Delivery> deliveries(files.size());
     RETURN_IF_ERROR(store_.read_in_parallel(files.size(), [&](std::size_t index) {
       return files[index].sequence == 0 ? Result<>() : read_delivery(files[index], deliveries[index]);
     }));
-    std::int64_t last_sequence = 0;
     for (std::size_t index = 0; index < files.size(); ++index) {
       const LegacyFile& file = files[index];
-      last_sequence = std::max(last_sequence, file.sequence);
-      if (deliveries[index].state != nullptr) RETURN_IF_ERROR(add_statement(make_insertion(file, deliveries[index])));
+      last_sequence_ = std::max(last_sequence_, file.sequence);
+      if (deliveries[index].state != nullptr) RETURN_IF_ERROR(add_statement_(make_insertion(file, deliveries[index])));
+      if (file.record.release) RETURN_IF_ERROR(add_to_product(*file.record.release, deliveries[index]));
     }
-    RETURN_IF_ERROR(convert_products(files, deliveries, add_statement));
+    return {};
+  }
+
+  Result<> finish_conversion() override {
+    RETURN_IF_ERROR(products_.visit_batches("", std::bind_front(&DeliveryReader::convert_products, this)));
     if (!start_time_ && !is_refused_) return {};
-    const auto queued_sequence = positions_.empty() ? std::nullopt : std::optional(last_sequence);
-    return add_statement(
+    const auto queued_sequence = positions_.empty() ? std::nullopt : std::optional(last_sequence_);
+    return add_statement_(
         {"INSERT INTO delivery_tenants (tenant, start_time, start_sequence, queued_sequence)"
          " VALUES ($1, $2, $3, $3) ON CONFLICT DO NOTHING",
          {tenant_, start_time_ ? std::optional(encode_stored_time(*start_time_)) : std::nullopt, queued_sequence}});
   }
 
- private:
+  Result<> index_records() {
+    ASSIGN_OR_RETURN(all_names_, store_.index_entries("deliveries/" + tenant_));
+    ASSIGN_OR_RETURN(all_retried_ids_, store_.index_entries("delivery-retries/" + tenant_));
+    ASSIGN_OR_RETURN(expired_products_, store_.index_entries("delivery-products/" + tenant_));
+    return {};
+  }
+
   Result<> read_position(const legacy_log::Index& log_index) {
-    ASSIGN_OR_RETURN(names_, store_.list_entries("deliveries/" + tenant_));
-    ASSIGN_OR_RETURN(retried_ids_, store_.list_entries("delivery-retries/" + tenant_));
     ASSIGN_OR_RETURN(const auto refusal, store_.read_record("delivery-refusals/" + tenant_));
     is_refused_ = refusal.has_value();
     ASSIGN_OR_RETURN(const auto start, store_.read_record("delivery-starts/" + tenant_));
@@ -113,6 +134,24 @@ class DeliveryReader {
     const StoreIdentity& identity = store_.get_record().identity;
     may_lack_retries_ =
         store_.get_record().is_adopted || (identity.generation > 0 && marker != fmt::format("{:016x}\n", identity.id));
+    return {};
+  }
+
+ private:
+  Result<> load_names(std::span<const LegacyFile> files) {
+    names_.clear();
+    retried_ids_.clear();
+    std::set<std::string> ids;
+    for (const LegacyFile& file : files) {
+      const std::string& file_id = file.record.key.file.file_id;
+      ids.insert({file_id, get_product_id(file.record)});
+      ASSIGN_OR_RETURN(const auto retry, all_retried_ids_.find_value(file_id));
+      if (retry) retried_ids_.insert(file_id);
+    }
+    for (const std::string& id : ids) {
+      ASSIGN_OR_RETURN(const auto entries, all_names_.read_entries(id + "."));
+      for (const auto& [name, value] : entries) names_.insert(name);
+    }
     return {};
   }
 
@@ -245,42 +284,45 @@ class DeliveryReader {
          delivery.copy.destination, delivery.copy.path, delivery.copy.handle, delivery.location}};
   }
 
-  Result<> convert_products(std::span<const LegacyFile> files, std::span<const Delivery> deliveries,
-                            const StatementSink& add_statement) const {
-    struct Progress {
-      std::uint64_t file_count = 0;
-      std::uint64_t arrival_count = 0;
-      WallTime last_release_time;
-    };
-    std::map<std::string, Progress> products;
-    ASSIGN_OR_RETURN(const auto expired_ids, store_.list_entries("delivery-products/" + tenant_));
-    const auto is_complete = [&](const std::string& id) {
-      return expired_ids.contains(id) || names_.contains(id + ".completed");
-    };
-    for (std::size_t index = 0; index < files.size(); ++index) {
-      const std::optional<ReleaseInfo>& release = files[index].record.release;
-      const std::optional<Product> product = release ? find_product(*release) : std::nullopt;
-      if (!product || (!deliveries[index].is_member && !is_complete(product->id))) continue;
-      Progress& progress = products[product->id];
-      progress = {std::max<std::uint64_t>(progress.file_count, product->file_count), progress.arrival_count + 1,
-                  std::max(progress.last_release_time, release->release_time)};
-    }
-    for (const auto& [id, progress] : products) {
-      const char* const open_event = names_.contains(id + ".incomplete") ? "incomplete" : "none";
-      RETURN_IF_ERROR(add_statement(
-          {"INSERT INTO delivery_products (tenant, product, file_count, arrival_count, checked_count, "
-           "last_release_time,"
-           " event) VALUES ($1, $2, $3, $4, 0, $5, $6) ON CONFLICT DO NOTHING",
+  Result<> add_to_product(const ReleaseInfo& release, const Delivery& delivery) {
+    const std::optional<Product> product = find_product(release);
+    if (!product) return {};
+    ASSIGN_OR_RETURN(const auto expiry, expired_products_.find_value(product->id));
+    const bool is_complete = expiry || names_.contains(product->id + ".completed");
+    if (!delivery.is_member && !is_complete) return {};
+    const char* const open_event = names_.contains(product->id + ".incomplete") ? "incomplete" : "none";
+    ASSIGN_OR_RETURN(const auto text, products_.find_value(product->id));
+    const ProductProgress progress(text.value_or(""));
+    return products_.set_value(
+        product->id,
+        fmt::format("{} {} {} {}", std::max<std::uint64_t>(progress.file_count, product->file_count),
+                    progress.arrival_count + 1,
+                    std::max(progress.last_release_time, encode_stored_time(release.release_time)),
+                    is_complete ? "completed" : open_event));
+  }
+
+  Result<> convert_products(std::span<const TemporaryMap::Entry> products) const {
+    for (const auto& [id, text] : products) {
+      const ProductProgress progress(text);
+      RETURN_IF_ERROR(add_statement_(
+          {"INSERT INTO delivery_products (tenant, product, file_count, arrival_count, checked_count,"
+           " last_release_time, event) VALUES ($1, $2, $3, $4, 0, $5, $6) ON CONFLICT DO NOTHING",
            {tenant_, id, std::min<std::uint64_t>(progress.file_count, INT64_MAX), progress.arrival_count,
-            encode_stored_time(progress.last_release_time), is_complete(id) ? "completed" : open_event}}));
+            progress.last_release_time, progress.event}}));
     }
     return {};
   }
 
   const std::span<const LegacyStore> stores_;
   const LegacyStore& store_ = stores_[0];
-  const std::string& tenant_;
-  std::set<std::string> names_;
+  const std::string tenant_;
+  const StatementSink add_statement_;
+  TemporaryMap all_names_;
+  TemporaryMap all_retried_ids_;
+  TemporaryMap expired_products_;
+  TemporaryMap products_;  // From a product's ID to the text of its ProductProgress.
+  std::int64_t last_sequence_ = 0;
+  std::set<std::string> names_;  // These two cover the current batch.
   std::set<std::string> retried_ids_;
   LegacyPositions positions_;
   std::optional<WallTime> start_time_;
@@ -321,14 +363,17 @@ Result<std::set<std::string>> list_delivery_tenants(const LegacyStore& first_sto
   return tenants;
 }
 
-Result<> convert_deliveries(std::span<const LegacyStore> stores, const std::string& tenant,
-                            std::span<const LegacyFile> files, const legacy_log::Index& log_index,
-                            const StatementSink& add_statement) {
-  return DeliveryReader(stores, tenant).convert_records(files, log_index, add_statement);
+Result<std::unique_ptr<DeliveryConverter>> start_delivery_conversion(std::span<const LegacyStore> stores,
+                                                                     const std::string& tenant,
+                                                                     const legacy_log::Index& log_index,
+                                                                     StatementSink add_statement) {
+  auto reader = std::make_unique<DeliveryReader>(stores, tenant, std::move(add_statement));
+  RETURN_IF_ERROR(reader->index_records());
+  RETURN_IF_ERROR(reader->read_position(log_index));
+  return reader;
 }
 
-Result<legacy_log::Index> build_log_index(std::span<const LegacyStore> stores, const std::string& tenant,
-                                          std::span<const LegacyFile> files) {
+Result<legacy_log::Index> read_log_summaries(std::span<const LegacyStore> stores, const std::string& tenant) {
   legacy_log::Index log_index;
   for (std::size_t index = 0; index < stores.size(); ++index) {
     ASSIGN_OR_RETURN(const auto names, stores[index].list_entries("log-chains/" + tenant));
@@ -338,24 +383,49 @@ Result<legacy_log::Index> build_log_index(std::span<const LegacyStore> stores, c
       (*log_index.mutable_summaries())[fmt::format("{}/{}", index, name)] = text.value_or("");
     }
   }
-  std::map<std::pair<std::size_t, HistoryChain>, int> chain_indices;
+  return log_index;
+}
+
+Result<> LogIndexWriter::add_files(std::span<const LegacyFile> files) {
   for (const LegacyFile& file : files) {
     if (file.sequence == 0 || !file.log_entry) continue;
-    const auto [chain, is_new] =
-        chain_indices.try_emplace({file.record.store_index, file.log_entry->chain}, log_index.chains_size());
-    if (is_new) {
-      legacy_log::Index::Chain& new_chain = *log_index.add_chains();
-      new_chain.set_store_index(file.record.store_index);
-      new_chain.set_name(get_chain_name(file.log_entry->chain));
-    }
-    while (log_index.entry_numbers_size() < file.sequence) {
-      log_index.add_chain_indices(0);
-      log_index.add_entry_numbers(0);
-    }
-    log_index.set_chain_indices(static_cast<int>(file.sequence - 1), chain->second);
-    log_index.set_entry_numbers(static_cast<int>(file.sequence - 1), file.log_entry->number);
+    const auto [page_number, offset] = std::div(file.sequence - 1, kLegacyIndexPageSize);
+    page_count_ = std::max(page_count_, page_number + 1);
+    RETURN_IF_ERROR(entries_.set_value(
+        fmt::format("{} {:06}", page_number, offset),
+        fmt::format("{} {} {}", file.log_entry->number, file.record.store_index, get_chain_name(file.log_entry->chain))));
   }
-  return log_index;
+  return {};
+}
+
+Result<> LogIndexWriter::write_records(BlobStore& first_store, const std::string& tenant, legacy_log::Index index) {
+  if (page_count_ == 0) return {};
+  for (const std::string& area : {std::string("log"), "log/" + tenant}) RETURN_IF_ERROR(first_store.create_area(area));
+  for (std::int64_t page_number = 0; page_number < page_count_; ++page_number) {
+    legacy_log::Page page;
+    std::map<std::string, int, std::less<>> chain_indices;
+    const auto add_entries = [&](std::span<const TemporaryMap::Entry> entries) {
+      for (const auto& [key, value] : entries) {
+        const int offset = std::stoi(key.substr(key.find(' ')));
+        page.mutable_chain_indices()->Resize(offset + 1, 0);
+        page.mutable_entry_numbers()->Resize(offset + 1, 0);
+        std::string_view fields = value;
+        take_number(fields, ' ', page.mutable_entry_numbers()->at(offset));
+        const auto [chain, is_new] = chain_indices.try_emplace(std::string(fields), page.chains_size());
+        page.set_chain_indices(offset, chain->second);
+        if (std::uint32_t store_index = 0; is_new && take_number(fields, ' ', store_index)) {
+          legacy_log::Page::Chain& new_chain = *page.add_chains();
+          new_chain.set_store_index(store_index);
+          new_chain.set_name(std::string(fields));
+        }
+      }
+      return Result<>();
+    };
+    RETURN_IF_ERROR(entries_.visit_batches(fmt::format("{} ", page_number), add_entries));
+    RETURN_IF_ERROR(first_store.replace_record(get_legacy_page_key(tenant, page_number), encode_checked_record(page)));
+  }
+  index.set_page_count(page_count_);
+  return first_store.replace_record(get_legacy_index_key(tenant), encode_checked_record(index));
 }
 
 }  // namespace crossflow

@@ -2,6 +2,7 @@
 
 #include <isa-l/igzip_lib.h>
 
+#include <filesystem>
 #include <nlohmann/json.hpp>
 #include <sstream>
 
@@ -239,17 +240,18 @@ Result<> LegacyStore::move_history_objects() {
   for (bool is_empty = false; !std::exchange(is_empty, true);) {
     ASSIGN_OR_RETURN(const auto chains, blobs_->list_entries("history"));
     for (const std::string& chain : chains) {
-      ASSIGN_OR_RETURN(const auto names, blobs_->list_entries("history/" + chain));
-      is_empty &= names.empty();
-      const auto move_entry = [&](std::size_t index) -> Result<> {
-        const std::string key = fmt::format("history/{}/{}", chain, names[index]);
-        ASSIGN_OR_RETURN(const auto text, blobs_->read_record(key));
-        if (text)
-          RETURN_IF_ERROR(
-              blobs_->replace_record(fmt::format("history{}/{}/{}", kMovedSuffix, chain, names[index]), *text));
-        return blobs_->remove_record(key);
+      const auto move_entries = [&](const std::vector<std::string>& names) {
+        is_empty &= names.empty();
+        return read_in_parallel(names.size(), [&](std::size_t index) -> Result<> {
+          const std::string key = fmt::format("history/{}/{}", chain, names[index]);
+          ASSIGN_OR_RETURN(const auto text, blobs_->read_record(key));
+          if (text)
+            RETURN_IF_ERROR(
+                blobs_->replace_record(fmt::format("history{}/{}/{}", kMovedSuffix, chain, names[index]), *text));
+          return blobs_->remove_record(key);
+        });
       };
-      RETURN_IF_ERROR(read_in_parallel(names.size(), move_entry));
+      RETURN_IF_ERROR(blobs_->visit_entries("history/" + chain, move_entries));
     }
   }
   return {};
@@ -286,6 +288,29 @@ Result<std::set<std::string>> LegacyStore::list_entries(const std::string& direc
   return std::set(std::move_iterator(names.begin()), std::move_iterator(names.end()));
 }
 
+Result<> LegacyStore::visit_entries(const std::string& directory, const BlobStore::EntryVisitor& visit) const {
+  if (client_) return blobs_->visit_entries(resolve_key(directory), visit);
+  std::vector<std::string> names;
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry(get_path(directory), error); !error && entry != end(entry);
+       entry.increment(error)) {
+    names.push_back(entry->path().filename());
+    if (names.size() == kMigrationBatchSize) RETURN_IF_ERROR(visit(std::exchange(names, {})));
+  }
+  if (!error || error == std::errc::no_such_file_or_directory) return visit(names);
+  return make_error(ErrorCode::Io, "cannot list {}: {}", get_path(directory), error.message());
+}
+
+Result<TemporaryMap> LegacyStore::index_entries(const std::string& directory) const {
+  TemporaryMap index;
+  const auto add_names = [&](const std::vector<std::string>& names) -> Result<> {
+    for (const std::string& name : names) RETURN_IF_ERROR(index.set_value(name));
+    return {};
+  };
+  RETURN_IF_ERROR(visit_entries(directory, add_names));
+  return index;
+}
+
 Result<std::vector<std::string>> LegacyStore::list_records(const std::string& directory) const {
   std::vector<std::string> keys;
   ASSIGN_OR_RETURN(const auto names, list_entries(directory));
@@ -310,20 +335,25 @@ Result<LegacyHistory> LegacyStore::read_history() const {
     std::istringstream(name) >> chain.start_time_ms >> separator >> chain.node >> separator >> std::hex >>
         chain.nonce >> separator >> store_id;
     if (store_id == 0 || store_id != record_.identity.id) continue;
-    ASSIGN_OR_RETURN(const auto entries, list_entries("history/" + name));
     std::uint64_t& head = history.heads[chain];
-    for (std::string_view entry : entries) {
-      if (std::uint64_t number = 0; take_number(entry, '.', number)) head = std::max(head, number);
-    }
-    std::vector<FileKey> files;
+    RETURN_IF_ERROR(visit_entries("history/" + name, [&](const std::vector<std::string>& entries) {
+      for (std::string_view entry : entries) {
+        if (std::uint64_t number = 0; take_number(entry, '.', number)) head = std::max(head, number);
+      }
+      return Result<>();
+    }));
     for (std::uint64_t number = record_.is_adopted ? 0 : head; number > 0;) {
       const std::string key = fmt::format("history/{}/{:012}", name, number);
       ASSIGN_OR_RETURN(const auto text, read_record(key));
+      std::vector<FileKey> files;
       const std::uint64_t span = add_history_files(text.value_or(""), files);
       if (span == 0 || span > number) return make_refusal(fmt::format(".crossflow/{} is missing or damaged", key));
       number -= span;
+      for (const FileKey& file : files) {
+        history.tenants.insert(file.tenant);
+        RETURN_IF_ERROR(history.files.set_value(file.tenant + "/" + file.file_id));
+      }
     }
-    for (FileKey& file : files) history.file_ids[file.tenant].insert(std::move(file.file_id));
   }
   return history;
 }

@@ -6,6 +6,7 @@
 #include "base/naming/known_stores.hpp"
 #include "ground/content/blob_store.hpp"
 #include "ground/s3/s3_client.hpp"
+#include "migration/store_format_2/temporary_map.hpp"
 
 namespace crossflow {
 
@@ -20,7 +21,8 @@ struct MigrationRecord {
 /// The ledger records that receipts were signed for.
 struct LegacyHistory {
   HistoryHeads heads;
-  std::map<std::string, std::set<std::string>> file_ids;  ///< By tenant.
+  std::set<std::string> tenants;
+  TemporaryMap files;  ///< Has the keys TENANT/FILE_ID.
 };
 
 /// Blocking. The const functions are thread-safe. Keys are relative to kStoreStateDirectory, as before the fence.
@@ -44,6 +46,10 @@ class LegacyStore {
 
   [[nodiscard]] Result<std::optional<std::string>> read_record(const std::string& key) const;
   [[nodiscard]] Result<std::set<std::string>> list_entries(const std::string& directory) const;
+  /// As list_entries(), in constant memory.
+  [[nodiscard]] Result<> visit_entries(const std::string& directory, const BlobStore::EntryVisitor& visit) const;
+  /// As list_entries(), into the keys of the result.
+  [[nodiscard]] Result<TemporaryMap> index_entries(const std::string& directory) const;
   /// Returns the keys of the records below `directory`, at any depth.
   [[nodiscard]] Result<std::vector<std::string>> list_records(const std::string& directory) const;
   /// Fails with Conflict if an entry is missing or damaged, unless the store is adopted.

@@ -10,7 +10,6 @@
 namespace crossflow {
 namespace {
 
-constexpr std::size_t kBatchFileCount = 2000;
 /// The document `migration` exists from the registration of the stores until the import is verified.
 constexpr char kIsMigrating[] = "EXISTS (SELECT 1 FROM documents WHERE name = 'migration')";
 /// Each of these documents has the old identity of a store, and its heads after the fence.
@@ -80,34 +79,32 @@ class Migration {
     return {};
   }
 
-  /// Calls `visit` with each tenant's files, in the order of their releases.
-  Result<> visit_tenants(const char* step,
-                         const std::function<Result<>(const std::string&, std::vector<LegacyFile>&)>& visit) {
+  Result<> visit_tenants(const char* step, const std::function<Result<>(const std::string&)>& visit) {
     ASSIGN_OR_RETURN(auto tenants, list_delivery_tenants(stores_[0]));
     for (std::size_t index = 0; index < stores_.size(); ++index) {
       ASSIGN_OR_RETURN(auto store_tenants, list_legacy_tenants(stores_[index], histories_[index]));
       tenants.merge(store_tenants);
     }
     counts_.clear();
-    std::uint64_t file_count = 0;
     for (std::size_t number = 0; const std::string& tenant : tenants) {
       progress_ = fmt::format("{} tenant {} of {}", step, ++number, tenants.size());
-      options_.report_progress(fmt::format("{}, after {} files", progress_, file_count));
-      std::vector<LegacyFile> files;
-      for (std::size_t index = 0; index < stores_.size(); ++index) {
-        ASSIGN_OR_RETURN(auto store_files,
-                         read_legacy_files(stores_[index], histories_[index], tenant, options_.stop_token));
-        std::ranges::move(store_files, std::back_inserter(files));
-      }
-      std::ranges::sort(files, {}, [](const LegacyFile& file) {
-        return std::pair<WallTime, std::string_view>(
-            file.record.release ? file.record.release->release_time : WallTime(), file.record.key.file.file_id);
-      });
-      for (const LegacyFile& file : files) ++counts_[file.state];
-      file_count += files.size();
-      RETURN_IF_ERROR(visit(tenant, files));
+      report_progress();
+      RETURN_IF_ERROR(visit(tenant));
     }
     return {};
+  }
+
+  Result<> visit_files(const std::string& tenant, const LegacyFileVisitor& visit) {
+    return visit_legacy_files(stores_, histories_, tenant, options_.stop_token, [&](std::span<LegacyFile> files) {
+      for (const LegacyFile& file : files) ++counts_[file.state];
+      return visit(files).map([&] { report_progress(); });
+    });
+  }
+
+  void report_progress() const {
+    std::uint64_t file_count = 0;
+    for (const auto& [state, count] : counts_) file_count += count;
+    options_.report_progress(fmt::format("{}, after {} files", progress_, file_count));
   }
 
   /// Reads everything that the import will, and writes nothing, so a refusal leaves the stores to the earlier version.
@@ -123,21 +120,25 @@ class Migration {
     // By store: whether a tenant's latest release has a signature of this fleet. Unset if the store has no release.
     std::vector<std::optional<bool>> signatures(stores_.size());
     std::vector<std::uint64_t> file_counts(stores_.size());
-    RETURN_IF_ERROR(visit_tenants("checking", [&](const std::string& tenant, std::vector<LegacyFile>& files) {
-      std::map<std::size_t, const LedgerRecord*> latest_records;
-      for (const LegacyFile& file : files) {
-        ++file_counts[file.record.store_index];
-        if (file.record.release) latest_records[file.record.store_index] = &file.record;
-      }
+    const auto check_tenant = [&](const std::string& tenant) -> Result<> {
+      std::map<std::size_t, LedgerRecord> latest_records;
+      RETURN_IF_ERROR(visit_files(tenant, [&](std::span<LegacyFile> files) {
+        for (LegacyFile& file : files) {
+          const std::size_t index = file.record.store_index;
+          ++file_counts[index];
+          if (file.record.release) latest_records[index] = std::move(file.record);
+        }
+        return Result<>();
+      }));
       for (const auto& [index, record] : latest_records) {
-        const ReleaseInfo& release = *record->release;
-        signatures[index] = signatures[index] == true || is_signed(encode_release_statement(record->key, release),
+        const ReleaseInfo& release = *record.release;
+        signatures[index] = signatures[index] == true || is_signed(encode_release_statement(record.key, release),
                                                                    release.signature, release.certificate);
       }
-      return build_log_index(stores_, tenant, files).and_then([&](const legacy_log::Index& log_index) {
-        return convert_deliveries(stores_, tenant, files, log_index, discard_statement);
-      });
-    }));
+      ASSIGN_OR_RETURN(const legacy_log::Index log_index, read_log_summaries(stores_, tenant));
+      return start_delivery_conversion(stores_, tenant, log_index, discard_statement).map([](const auto&) {});
+    };
+    RETURN_IF_ERROR(visit_tenants("checking", check_tenant));
     for (std::size_t index = 0; index < stores_.size(); ++index) {
       RETURN_IF_ERROR(check_space(stores_[index], file_counts[index]));
       if (options_.is_adoption) continue;
@@ -271,34 +272,30 @@ class Migration {
     return flush_statements();
   }
 
-  Result<> import_tenant(std::vector<JournalImport>& imports, const std::string& tenant,
-                         std::vector<LegacyFile>& files) {
-    for (std::size_t start = 0; start < files.size(); start += kBatchFileCount) {
-      if (options_.stop_token.stop_requested()) return make_error(ErrorCode::Unavailable, "the node is stopping");
-      options_.report_progress(fmt::format("{}, at its file {} of {}", progress_, start + 1, files.size()));
-      const auto batch = std::span(files).subspan(start, std::min(kBatchFileCount, files.size() - start));
+  Result<> import_tenant(std::vector<JournalImport>& imports, const std::string& tenant) {
+    ASSIGN_OR_RETURN(legacy_log::Index log_index, read_log_summaries(stores_, tenant));
+    ASSIGN_OR_RETURN(const auto deliveries, start_delivery_conversion(stores_, tenant, log_index,
+                                                                      std::bind_front(&Migration::add_statement, this)));
+    LogIndexWriter log_writer;
+    const auto import_batch = [&](std::span<LegacyFile> files) -> Result<> {
       std::vector<std::vector<const LegacyFile*>> store_files(stores_.size());
-      for (const LegacyFile& file : batch) store_files[file.record.store_index].push_back(&file);
+      for (const LegacyFile& file : files) store_files[file.record.store_index].push_back(&file);
       for (std::size_t index = 0; index < stores_.size(); ++index)
         RETURN_IF_ERROR(imports[index].import_files(store_files[index]));
-      RETURN_IF_ERROR(verify_files(imports, batch));
-    }
-    for (JournalImport& import : imports) import.forget_tenant(tenant);
-    ASSIGN_OR_RETURN(legacy_log::Index log_index, build_log_index(stores_, tenant, files));
-    RETURN_IF_ERROR(
-        convert_deliveries(stores_, tenant, files, log_index, std::bind_front(&Migration::add_statement, this)));
+      RETURN_IF_ERROR(verify_files(imports, files));
+      RETURN_IF_ERROR(deliveries->add_files(files));
+      return log_writer.add_files(files);
+    };
+    RETURN_IF_ERROR(visit_files(tenant, import_batch));
+    RETURN_IF_ERROR(deliveries->finish_conversion());
     RETURN_IF_ERROR(flush_statements());
-    if (log_index.chains().empty()) return {};
     log_index.set_lineage_id(static_cast<std::int64_t>(state_.stores[0].identity.lineage_id));
     log_index.set_epoch(static_cast<std::int64_t>(state_.epoch));
-    BlobStore& first_store = stores_[0].get_blobs();
-    for (const std::string& area : {std::string("log"), "log/" + tenant})
-      RETURN_IF_ERROR(first_store.create_area(area));
-    return first_store.replace_record(get_legacy_index_key(tenant), encode_checked_record(log_index));
+    return log_writer.write_records(stores_[0].get_blobs(), tenant, std::move(log_index));
   }
 
   /// Compares the catalog's rows with the old records, and sets LegacyFile::sequence.
-  Result<> verify_files(std::span<const JournalImport> imports, std::span<LegacyFile> files) {
+  Result<> verify_files(std::span<JournalImport> imports, std::span<LegacyFile> files) {
     static const std::string kQuery = fmt::format(
         "SELECT {}, sequence FROM {} LEFT JOIN releases ON releases.file_number = files.file_number"
         " WHERE files.tenant = $1 AND file_id = $2 AND outcome <> 'lost'",
@@ -315,8 +312,8 @@ class Migration {
       LegacyFile& file = files[index];
       const LedgerRecord& record = file.record;
       const std::vector<SqlRow>& rows = results[index].rows;
-      if (rows.empty() ? file.state == LegacyState::Lost || imports[record.store_index].is_void(file) : file.is_product)
-        continue;
+      ASSIGN_OR_RETURN(const bool is_void, rows.empty() ? imports[record.store_index].is_void(file) : false);
+      if (rows.empty() ? file.state == LegacyState::Lost || is_void : file.is_product) continue;
       const LedgerRecord row = rows.empty() ? LedgerRecord() : parse_file_row(rows[0]).value_or(FileRow()).record;
       if (row.key != record.key || row.release != record.release || row.attempt_id != record.attempt_id ||
           row.store_index != record.store_index) {
@@ -350,7 +347,7 @@ class Migration {
   Result<> add_statement(Statement statement) {
     for (const SqlValue& value : statement.parameters) byte_count_ += value.get_bytes().size();
     statements_.push_back(std::move(statement));
-    return statements_.size() < kBatchFileCount && byte_count_ < (16 << 20) ? Result<>() : flush_statements();
+    return statements_.size() < kMigrationBatchSize && byte_count_ < (16 << 20) ? Result<>() : flush_statements();
   }
 
   Result<> flush_statements() {
