@@ -36,6 +36,7 @@ class LegacySite:
             (self.directory / name).mkdir(exist_ok=True)
         self.stores = [f"s3://{BUCKET}/{name}" if minio else str(self.directory / name) for name in names]
         self.state_directory = fleet.store_directory / ".crossflow"
+        self.command_prefix: list[str] = []
         self.inbox = self.directory / "inbox"
         self.ground.settings["store"] = {"locations": self.stores}
         self.ground.environment = dict(minio.client_environment) if minio else {}
@@ -44,7 +45,7 @@ class LegacySite:
         fleet.start_nodes()
 
     def run_command(self, *arguments: str | Path, exit_code: int | None = 0, binary: Path | None = None) -> Any:
-        command = [binary or self.ground.binary or BINARY, *arguments]
+        command = [*self.command_prefix, binary or self.ground.binary or BINARY, *arguments]
         environment = os.environ | self.ground.environment | {"no_proxy": "127.0.0.1"}
         result = subprocess.run(
             command, cwd=self.directory, env=environment, capture_output=True, text=True, timeout=TIMEOUT_S
@@ -66,10 +67,11 @@ class LegacySite:
         records = self.read_json("releases", "deliver", "--tenant", TENANT, "--to", "inbox", *arguments, **options)
         return sorted(record.get("file_id") or f"{record['product']} {record['state']}" for record in records)
 
-    def send_file(self, file_id: str, *arguments: str, content: str | None = None, **options: Any) -> None:
+    def send_file(self, file_id: str, *arguments: str, content: str | None = None, tenant: str = TENANT,
+                  **options: Any) -> Any:
         (self.directory / "inputs" / file_id).write_text(file_id if content is None else content)
-        command = "send", "--socket", self.source.socket_path, "--tenant", TENANT, "--file-id", file_id
-        self.run_command(*command, *arguments, f"inputs/{file_id}", binary=self.source.binary or BINARY, **options)
+        command = "send", "--socket", self.source.socket_path, "--tenant", tenant, "--file-id", file_id, *arguments
+        return self.run_command(*command, f"inputs/{file_id}", binary=self.source.binary or BINARY, **options)
 
     def release_files(self, *file_ids: str) -> None:
         for file_id in file_ids:

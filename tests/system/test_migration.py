@@ -8,9 +8,12 @@ import signal
 import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack
+from pathlib import Path
 
 import pytest
 import test_store_access
+from clock_offset import make_clock_environment
 from legacy_site import COMMITS, create_site, read_tree
 from local_fleet import BINARY, TENANT, link_nodes, wait_until
 from minio_server import BUCKET
@@ -149,6 +152,70 @@ def test_cursor_that_names_a_summary_of_closed_chains_continues():
         assert site.list_ids("--cursor", "cursor") == site.deliver_files() == ["later"]
 
 
+def test_cursor_keeps_each_tenant_until_it_is_selected():
+    with create_site("a541ae8") as site:
+
+        def release_files(prefix):
+            for tenant in TENANT, "other":
+                site.send_file(f"{prefix}-{tenant}", "--wait", tenant=tenant)
+
+        site.run_command("policy", "set", "other", "--weight", "1", "--keys", "keys", "--socket", site.ground.socket_path)
+        wait_until(lambda: site.send_file("listed-other", tenant="other", exit_code=None).returncode == 0)
+        release_files("listed")
+        assert len(site.list_ids("--cursor", "cursor")) == 2
+        for prefix in "migrated", "restarted":  # Each start begins an epoch.
+            release_files(prefix)
+            site.upgrade_nodes()
+            for tenant in TENANT, "other":
+                assert site.list_ids("--cursor", "cursor", "--tenant", tenant) == [f"{prefix}-{tenant}"]
+        assert site.list_ids("--cursor", "cursor") == []
+
+
+def test_cursor_without_a_position_keeps_its_start_time():
+    with create_site("a541ae8") as site:
+        site.release_files("early")
+        assert site.list_ids("--cursor", "cursor", "--since", "2199-01-01") == []
+        site.upgrade_nodes()
+        assert site.list_ids("--cursor", "cursor") == []
+        (site.directory / "cursor").write_text("since 2001-01-01T00:00:00.000000Z")
+        assert site.list_ids("--cursor", "cursor") == ["early"]
+
+
+def test_revocation_of_a_node_whose_clock_was_ahead_keeps_its_migrated_receipts_valid():
+    with create_site("a541ae8") as site:
+        site.ground.stop()
+        site.ground.environment = make_clock_environment("+10d")
+        site.ground.start()
+        site.release_files("scene")
+        site.stop_nodes()
+        site.ground.environment = {}
+        site.ground = site.fleet.add_node("successor", "ground", store=site.ground.settings["store"])
+        site.ground.start()
+        site.wait_for_catalog()
+        site.run_command("keys", "revoke", "ground", "--keys", "keys", "--socket", site.ground.socket_path)
+        site.run_command("releases", "verify", "--ca", "keys/ca.crt", *site.get_store_options())
+
+
+def test_lost_file_whose_workspace_was_never_claimed_is_sent_again():
+    with create_site("a541ae8") as site:
+        (site.fleet.store_directory / TENANT / "scene/obstacle").mkdir(parents=True)
+        site.send_file("scene")
+        wait_until(lambda: list(site.state_directory.glob(f"publishing/{TENANT}/*/claim")))
+        site.stop_nodes()
+        shutil.rmtree(site.fleet.store_directory / TENANT / "scene")
+        # This is the state after a kill before the claim, and a deletion of staging/.
+        [workspace] = site.state_directory.glob(f"publishing/{TENANT}/*")
+        shutil.rmtree(workspace / "claim")
+        intent_directory = site.state_directory / "ledger/.intents"
+        for path in intent_directory.iterdir():
+            path.unlink()
+        (intent_directory / workspace.name.removeprefix("scene.")).touch()
+        assert " 1 committed files to send again" in site.migrate_stores().stdout
+        site.upgrade_nodes()
+        wait_until(lambda: site.get_state("scene") == "acknowledged")
+        assert site.deliver_files() == ["scene"]
+
+
 def test_status_shows_the_progress():
     with create_site("a541ae8") as site:
         site.release_files("scene")
@@ -257,8 +324,21 @@ def test_nodes_and_commands_that_start_together_share_the_migration(catalog):
         assert len(list(site.directory.glob("catalog-*.sqlite"))) == (catalog == "sqlite")
 
 
-def test_bucket_of_several_ground_nodes_needs_a_shared_catalog_or_the_command():
-    with create_site("a541ae8", "s3") as site:
+def mount_through_fuse(site, cleanup):
+    """Like NFS, FUSE can give several machines one directory. The mount ends with its server's namespace."""
+    site.stop_nodes()
+    backing_directory = site.fleet.store_directory.rename(site.directory / "backing")
+    site.fleet.store_directory.mkdir()
+    command = "unshare", "--mount", "bindfs", "-f", backing_directory, site.fleet.store_directory
+    server = cleanup.enter_context(subprocess.Popen(command))
+    cleanup.callback(server.kill)
+    wait_until(Path(f"/proc/{server.pid}/root{site.state_directory}").exists)
+    return ["nsenter", f"--mount=/proc/{server.pid}/ns/mnt"]
+
+
+@pytest.mark.parametrize("backend", ["s3", pytest.param("directory", marks=needs_mounts)])
+def test_shareable_store_of_several_ground_nodes_needs_a_shared_catalog_or_the_command(backend):
+    with create_site("a541ae8", backend) as site, ExitStack() as cleanup:
         site.release_files("first")
         site.stop_nodes()
         other = site.fleet.add_node("ground-2", "ground", store=site.ground.settings["store"])
@@ -268,6 +348,8 @@ def test_bucket_of_several_ground_nodes_needs_a_shared_catalog_or_the_command():
             node.start()
         site.release_files("second")
         other.binary = None
+        if not site.minio:
+            site.command_prefix = site.ground.command_prefix = other.command_prefix = mount_through_fuse(site, cleanup)
         site.start_upgraded_nodes()
         site.wait_for_fault("several ground nodes have used")
         site.migrate_stores()
@@ -299,7 +381,6 @@ def damage_store(site, fault, backup):
         ("restored", "older than the fleet's receipts", ["first"]),
         ("foreign", "not the store", ["first"]),
         ("missing ledger/*/second.json", "second.json is missing", ["first", "second"]),
-        ("damaged ledger/*/second.json", "second.json is damaged", ["first", "second"]),
         ("damaged history/*/*", "history/.* is missing or damaged", ["first", "second"]),
         ("damaged identity/current", "identity/current is missing or damaged", ["first", "second"]),
         ("missing format", "format has disappeared", ["first", "second"]),
@@ -326,6 +407,26 @@ def test_faulty_store_is_refused_unchanged_until_its_adoption(fault, cause, kept
         site.adopt_stores()
         site.release_files("third")
         assert site.list_ids() == [*kept_ids, "third"]
+
+
+@pytest.mark.parametrize("has_log", [True, False])
+def test_damaged_record_is_refused_only_without_a_copy_in_the_log(has_log):
+    with create_site("a541ae8") as site:
+        site.release_files("first", "second")
+        manifests = list_manifests(site)
+        site.stop_nodes()
+        damage_store(site, "damaged ledger/*/second.json", backup=None)
+        if not has_log:
+            damage_store(site, "damaged log/*/*", backup=None)
+            contents = read_tree(site.fleet.store_directory)
+            error = site.migrate_stores(exit_code=CONFLICT_EXIT_CODE).stderr
+            assert "second.json is damaged" in error and "--adopt" in error
+            assert read_tree(site.fleet.store_directory) == contents
+            site.migrate_stores("--adopt")
+            del manifests["second"]
+        site.upgrade_nodes()
+        assert list_manifests(site) == manifests
+        site.release_files("first", "third")
 
 
 @pytest.mark.parametrize("is_lost", [False, True])

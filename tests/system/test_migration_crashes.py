@@ -185,6 +185,21 @@ def test_another_catalog_continues_an_interrupted_migration_only_after_an_adopti
         check_fleet_after_migration(site)
 
 
+@pytest.mark.skipif(not shutil.which("strace"), reason="install strace")
+def test_adoption_takes_no_store_from_the_catalog_that_has_finished_the_migration():
+    """The other catalog is that of a second machine, which has lost the race for the store."""
+    with create_site("a541ae8") as site:
+        write_work_in_progress(site)
+        site.ground.settings["store"]["catalog"] = "other.sqlite"
+        assert run_killed_migration(site, "link", 1)
+        del site.ground.settings["store"]["catalog"]
+        site.migrate_stores()
+        site.ground.settings["store"]["catalog"] = "other.sqlite"
+        assert "migrated into another catalog" in site.migrate_stores("--adopt", exit_code=2).stderr
+        del site.ground.settings["store"]["catalog"]
+        check_fleet_after_migration(site)
+
+
 class KillingProxy(BaseHTTPRequestHandler):
     """Forwards to MinIO, and kills server.process once the write number server.kill_number has taken effect."""
 

@@ -2,14 +2,16 @@
 
 import subprocess
 
+import pytest
 from legacy_site import create_site
 from local_fleet import TENANT
-from unix_users import SERVICE_ID, needs_other_users
+from unix_users import SERVICE_ID, needs_other_users, use_service_account
 
 RSYNC_COMMAND = ["rsync", "-aH", "--delete"]
 
 
-def test_restore_of_a_backup_from_before_the_migration_gives_no_receipt_for_an_absent_file():
+@pytest.mark.parametrize("keeps_catalog", [False, True])
+def test_restore_of_a_backup_from_before_the_migration_gives_no_receipt_for_an_absent_file(keeps_catalog):
     with create_site("1357db8") as site:
         site.release_files("scene")
         site.stop_nodes()
@@ -21,6 +23,10 @@ def test_restore_of_a_backup_from_before_the_migration_gives_no_receipt_for_an_a
         site.start_upgraded_nodes()
         site.send_file("scene")
         site.wait_for_fault("format 2")
+        if keeps_catalog:
+            result = site.run_command("store", "adopt", "--socket", site.ground.socket_path, exit_code=2)
+            assert "into an empty catalog" in result.stderr
+            assert site.get_state("scene") != "acknowledged"
         site.ground.stop()
         for path in site.directory.glob("catalog-*"):
             path.unlink()
@@ -31,10 +37,15 @@ def test_restore_of_a_backup_from_before_the_migration_gives_no_receipt_for_an_a
 
 
 @needs_other_users
-def test_directories_that_root_creates_belong_to_the_owner_of_the_store():
+def test_migration_by_root_leaves_the_store_and_the_catalog_to_the_user_of_the_node():
+    """Only its owner can update the modification time by which a restore is recognized."""
     with create_site("1357db8") as site:
         site.release_files("scene")
         site.stop_nodes()
-        subprocess.run(["chown", "-R", str(SERVICE_ID), site.fleet.store_directory], check=True)
+        use_service_account(site.fleet)
         site.migrate_stores()
-        assert {path.stat().st_uid for path in site.state_directory.rglob("*") if path.is_dir()} == {SERVICE_ID}
+        paths = [*site.state_directory.rglob("*"), *site.directory.glob("catalog-*")]
+        assert [path for path in paths if path.stat().st_uid != SERVICE_ID] == []
+        site.upgrade_nodes()
+        site.release_files("new")
+        assert site.list_ids() == ["new", "scene"]

@@ -147,6 +147,11 @@ Result<std::pair<NodeIdentity, Bytes>> load_peer_certificate(const std::filesyst
   return std::pair(subject.identity, encode_certificate(*certificate));
 }
 
+Result<NodeIdentity> read_certificate_identity(ByteView certificate) {
+  ASSIGN_OR_RETURN(const auto parsed, parse_certificate_der(certificate));
+  return read_certificate_subject(*parsed).map([](const CertificateSubject& subject) { return subject.identity; });
+}
+
 Result<std::unique_ptr<SignatureVerifier>> load_signature_verifier(const std::filesystem::path& ca_certificate) {
   ASSIGN_OR_RETURN(const std::string pem, read_certificate_file(ca_certificate));
   ASSIGN_OR_RETURN(const auto certificate, parse_certificate_pem(pem));

@@ -30,5 +30,7 @@ Result<std::unique_ptr<Credentials>> load_credentials(const CredentialFiles& fil
 Result<std::unique_ptr<SignatureVerifier>> load_signature_verifier(const std::filesystem::path& ca_certificate);
 /// Returns the subject and the form that Credentials::get_certificate() has. Does not verify the issuer.
 Result<std::pair<NodeIdentity, Bytes>> load_peer_certificate(const std::filesystem::path& path);
+/// Returns the subject of a result of Credentials::get_certificate(). Does not verify the issuer.
+Result<NodeIdentity> read_certificate_identity(ByteView certificate);
 
 }  // namespace crossflow

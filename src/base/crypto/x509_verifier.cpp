@@ -27,6 +27,18 @@ std::string_view get_name_entry(const X509_NAME* name, int attribute) {
 
 }  // namespace
 
+Result<OpensslPointer<X509>> parse_certificate_der(ByteView certificate) {
+  const std::uint8_t* position = certificate.data();
+  const auto length = static_cast<long>(std::min(certificate.size(), kMaxCertificateBytes));
+  OpensslPointer<X509> parsed(d2i_X509(nullptr, &position, length));
+  if (!parsed || position != certificate.data() + certificate.size()) {
+    ERR_clear_error();
+    return make_error(ErrorCode::Unauthenticated, "the signer's certificate ({} bytes) is malformed",
+                      certificate.size());
+  }
+  return parsed;
+}
+
 Result<CertificateSubject> read_certificate_subject(const X509& certificate) {
   const X509_NAME* const subject_name = X509_get_subject_name(&certificate);
   const std::string_view name = get_name_entry(subject_name, NID_commonName);
@@ -73,14 +85,7 @@ Result<X509Verifier::Signer> X509Verifier::get_signer(ByteView certificate) cons
     const auto entry = signer_cache_.find(as_string_view(certificate));
     if (entry != signer_cache_.end()) return entry->second;
   }
-  const std::uint8_t* position = certificate.data();
-  const auto length = static_cast<long>(std::min(certificate.size(), kMaxCertificateBytes));
-  const OpensslPointer<X509> parsed(d2i_X509(nullptr, &position, length));
-  if (!parsed || position != certificate.data() + certificate.size()) {
-    ERR_clear_error();
-    return make_error(ErrorCode::Unauthenticated, "the signer's certificate ({} bytes) is malformed",
-                      certificate.size());
-  }
+  ASSIGN_OR_RETURN(const auto parsed, parse_certificate_der(certificate));
   ASSIGN_OR_RETURN(CertificateSubject subject, verify_certificate(*parsed));
   Signer signer{std::move(subject), own_object(X509_get_pubkey(parsed.get()))};
   const std::lock_guard lock(mutex_);

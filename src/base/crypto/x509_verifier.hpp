@@ -12,6 +12,7 @@ namespace crossflow {
 /// Keeps a handshake flight within its piece limit.
 inline constexpr std::size_t kMaxCertificateBytes = 2048;
 
+Result<OpensslPointer<X509>> parse_certificate_der(ByteView certificate);
 /// The name is the common name, the role is the organizational unit, and the ID is the serial number.
 Result<CertificateSubject> read_certificate_subject(const X509& certificate);
 /// Returns the digest that is signed: the SHA-256 of 64 spaces, a label for `purpose`, a zero byte, and `message`.

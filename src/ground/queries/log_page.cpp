@@ -1,4 +1,5 @@
 // Lists releases in the order of their tenants' logs.
+#include "base/core/timestamp.hpp"
 #include "ground/queries/cursor_text.hpp"
 #include "ground/queries/release_query.hpp"
 #include "migration/log_cursors/legacy_cursor.hpp"
@@ -86,6 +87,14 @@ Result<> advance_epoch(LogCursor& cursor, std::int64_t lineage_id, std::int64_t 
 Result<LogCursor> parse_log_cursor(const ReleaseQuery& query, BlobStore& first_store) {
   if (query.filter.period.end_time != WallTime::max())
     return make_error(ErrorCode::InvalidArgument, "a listing in the order of the log cannot have an end time");
+  if (constexpr std::string_view kPrefix = "since "; query.cursor.starts_with(kPrefix)) {
+    // Version 0.3.0 kept the start time until it had a position.
+    ASSIGN_OR_RETURN(const WallTime stored_time, parse_timestamp(query.cursor.substr(kPrefix.size())));
+    const WallTime start_time = query.filter.period.start_time;
+    LogCursor cursor;
+    cursor.set_start_time(to_unix_microseconds(start_time > WallTime() ? std::min(start_time, stored_time) : stored_time));
+    return cursor;
+  }
   if (query.cursor.starts_with('{')) {
     LogCursor cursor;
     ASSIGN_OR_RETURN(const auto parts, split_legacy_cursor(query.cursor));

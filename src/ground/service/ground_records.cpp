@@ -2,6 +2,7 @@
 
 #include <thread>
 
+#include "base/crypto/x509_credentials.hpp"
 #include "ground/queries/usage_query.hpp"
 
 namespace crossflow {
@@ -49,12 +50,16 @@ Result<WallTime> GroundRecords::find_latest_release_time(NodeId node_id) {
   ASSIGN_OR_RETURN(
       const auto rows,
       query_tenants(std::nullopt,
-                    "SELECT latest.release_time FROM (SELECT release_time, file_number FROM releases WHERE tenant = $1"
-                    " ORDER BY release_time DESC LIMIT $3) AS latest JOIN files USING (file_number)"
-                    " JOIN sessions USING (session_id) WHERE node_id = $2 ORDER BY 1 DESC LIMIT 1",
-                    {node_id, kLatestReleaseCount}));
+                    "SELECT MAX(latest.release_time), certificate FROM (SELECT release_time, file_number FROM releases"
+                    " WHERE tenant = $1 ORDER BY release_time DESC LIMIT $2) AS latest JOIN files USING (file_number)"
+                    " JOIN certificates USING (certificate_id) GROUP BY certificate",
+                    {kLatestReleaseCount}));
   WallTime latest_time;
-  for (const SqlRow& row : rows) latest_time = std::max(latest_time, WallTime(row[0].get_integer() * 1us));
+  for (const SqlRow& row : rows) {
+    // The session of a migrated release has no node.
+    const Result<NodeIdentity> signer = read_certificate_identity(row[1].get_bytes());
+    if (signer && signer->id == node_id) latest_time = std::max(latest_time, WallTime(row[0].get_integer() * 1us));
+  }
   return latest_time;
 }
 

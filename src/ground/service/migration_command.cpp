@@ -1,11 +1,32 @@
 #include "ground/service/migration_command.hpp"
 
+#include <grp.h>
+#include <pwd.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include "base/core/posix.hpp"
 #include "daemon/configuration/rotated_key.hpp"
 #include "fleet/agent/store_checkpoint_replica.hpp"
 #include "ground/service/store_locations.hpp"
 #include "migration/store_format_2/background_migration.hpp"
 
 namespace crossflow {
+namespace {
+
+/// The node could not open a catalog that root has created, nor update the times of root's records.
+Result<> switch_to_node_user(const std::string& state_directory) {
+  struct stat status{};
+  if (::geteuid() != 0 || ::stat(state_directory.c_str(), &status) != 0 || status.st_uid == 0) return {};
+  const passwd* const user = ::getpwuid(status.st_uid);  // NOLINT(concurrency-mt-unsafe): no other thread runs.
+  const gid_t group_id = user != nullptr ? user->pw_gid : status.st_gid;
+  if ((user != nullptr ? ::initgroups(user->pw_name, group_id) : ::setgroups(0, nullptr)) == 0 &&
+      ::setgid(group_id) == 0 && ::setuid(status.st_uid) == 0)
+    return {};
+  return make_errno_error(ErrorCode::Io, "cannot switch to user {}, who owns {}", status.st_uid, state_directory);
+}
+
+}  // namespace
 
 void enable_migration(CatalogSettings& settings, const NodeConfiguration& configuration,
                       const Credentials& credentials) {
@@ -18,6 +39,7 @@ Result<> run_migrate_command(const std::string& path, MigrationOptions options) 
   ASSIGN_OR_RETURN(const NodeConfiguration configuration, load_node_configuration(path));
   if (configuration.store.locations.empty())
     return make_error(ErrorCode::InvalidArgument, "{} has no store.locations, expected a ground node's", path);
+  RETURN_IF_ERROR(switch_to_node_user(configuration.state_directory));
   ASSIGN_OR_RETURN(const auto credentials, load_current_credentials(configuration));
   ASSIGN_OR_RETURN(const GroundStores stores, configure_stores(configuration));
   const CatalogSettings& settings = stores.catalog;
@@ -32,7 +54,10 @@ Result<> run_migrate_command(const std::string& path, MigrationOptions options) 
     fmt::print(stderr, "crossflow: {}\n", text);
     print_time = TimePoint::clock::now() + 2s;
   };
-  ASSIGN_OR_RETURN(LegacyStateCounts counts, migrate_stores(settings, known.value_or(KnownStores()), options));
+  Result<LegacyStateCounts> result = migrate_stores(settings, known.value_or(KnownStores()), options);
+  if (!result && result.error().code == ErrorCode::Conflict && !options.is_adoption)
+    result.error().message += ". Mount or repair the fleet's store; to continue with this one instead, add --adopt";
+  ASSIGN_OR_RETURN(LegacyStateCounts counts, std::move(result));
   fmt::print("{} {}:\n", options.is_dry_run ? "Would migrate into" : "Migrated into", settings.database->get_name());
   for (const auto& [state, description] : {std::pair(LegacyState::Published, "releases"),
                                            {LegacyState::Unproved, "releases whose receipt needs the intact file"},

@@ -1,6 +1,8 @@
 #include "migration/store_format_2/legacy_store.hpp"
 
 #include <isa-l/igzip_lib.h>
+#include <linux/magic.h>
+#include <sys/vfs.h>
 
 #include <filesystem>
 #include <nlohmann/json.hpp>
@@ -192,6 +194,14 @@ Result<> LegacyStore::read_copy_id() {
     if (origin == copy_id_) copy_id_.clear();
   }
   return {};
+}
+
+bool LegacyStore::is_shareable() const {
+  constexpr std::uint32_t kLocalTypes[] = {EXT4_SUPER_MAGIC, XFS_SUPER_MAGIC,       BTRFS_SUPER_MAGIC,   F2FS_SUPER_MAGIC,
+                                           TMPFS_MAGIC,      OVERLAYFS_SUPER_MAGIC, 0x2fc12fc1 /* ZFS */};
+  struct statfs volume{};
+  return client_ || ::statfs(blobs_->get_location().c_str(), &volume) != 0 ||
+         std::ranges::count(kLocalTypes, static_cast<std::uint32_t>(volume.f_type)) == 0;
 }
 
 Result<> LegacyStore::bind_catalog(std::uint64_t nonce, bool is_adoption) {

@@ -36,6 +36,8 @@ class LegacyStore {
   [[nodiscard]] bool has_record() const { return has_record_; }
   [[nodiscard]] bool is_fenced() const { return is_fenced_; }
   [[nodiscard]] bool is_absent() const { return !has_record_ && !format_; }
+  /// True for a bucket, and for a directory on a network or cluster file system.
+  [[nodiscard]] bool is_shareable() const;
   /// Evidence counts only in the copy of the store that has written it. The original has an empty ID.
   [[nodiscard]] const std::string& get_copy_id() const { return copy_id_; }
 

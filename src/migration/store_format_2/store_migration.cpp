@@ -144,7 +144,7 @@ class Migration {
       if (options_.is_adoption) continue;
       RETURN_IF_ERROR(check_owner(stores_[index], signatures[index]));
       const HistoryHeads& heads = histories_[index].heads;
-      if (options_.needs_single_node && stores_[index].get_blobs().is_remote() && !heads.empty() &&
+      if (options_.needs_single_node && stores_[index].is_shareable() && !heads.empty() &&
           heads.begin()->first.node != heads.rbegin()->first.node) {
         return make_error(ErrorCode::InvalidArgument,
                           "several ground nodes have used {}. Set store.catalog to a PostgreSQL URI on each; if they "
@@ -222,8 +222,21 @@ class Migration {
     return make_error(ErrorCode::Unavailable, "the catalog {} is no longer empty", database_.get_name());
   }
 
+  /// An adoption must not take the stores from a catalog that is in use, and lose the deliveries that it has recorded.
+  Result<> check_other_catalog(std::uint64_t nonce) const {
+    for (const LegacyStore& store : stores_) {
+      ASSIGN_OR_RETURN(const bool is_unfinished, needs_migration(store.get_blobs()));
+      if (is_unfinished || !store.has_record() || store.get_record().nonce == nonce) return {};
+    }
+    return make_error(ErrorCode::InvalidArgument,
+                      "{} has been migrated into another catalog, which all ground nodes must share. Stop this node, "
+                      "remove its unused catalog {}, and correct store.catalog",
+                      stores_[0].get_blobs().get_location(), database_.get_name());
+  }
+
   Result<> import_stores() {
     ASSIGN_OR_RETURN(const std::uint64_t nonce, register_stores());
+    RETURN_IF_ERROR(check_other_catalog(nonce));
     ASSIGN_OR_RETURN(state_, read_catalog_state(database_));
     if (state_.stores.size() != stores_.size())
       return stores_[0].make_refusal(fmt::format("the catalog lists {} stores", state_.stores.size()));

@@ -13,7 +13,7 @@ struct MigrationOptions {
   bool is_dry_run = false;
   bool is_adoption = false;  ///< Accept stores that are restored, incomplete or foreign.
   bool may_create = false;   ///< An adoption also accepts an empty location.
-  /// Refuse a bucket that several ground nodes have used, because a catalog file serves only one machine.
+  /// Refuse a shareable store that several ground nodes have used, because a catalog file serves only one machine.
   bool needs_single_node = false;
   std::function<void(const std::string&)> report_progress;
   std::stop_token stop_token;
