@@ -159,7 +159,8 @@ def test_cursor_keeps_each_tenant_until_it_is_selected():
             for tenant in TENANT, "other":
                 site.send_file(f"{prefix}-{tenant}", "--wait", tenant=tenant)
 
-        site.run_command("policy", "set", "other", "--weight", "1", "--keys", "keys", "--socket", site.ground.socket_path)
+        options = "--keys", "keys", "--socket", site.ground.socket_path
+        site.run_command("policy", "set", "other", "--weight", "1", *options)
         wait_until(lambda: site.send_file("listed-other", tenant="other", exit_code=None).returncode == 0)
         release_files("listed")
         assert len(site.list_ids("--cursor", "cursor")) == 2

@@ -92,7 +92,8 @@ Result<LogCursor> parse_log_cursor(const ReleaseQuery& query, BlobStore& first_s
     ASSIGN_OR_RETURN(const WallTime stored_time, parse_timestamp(query.cursor.substr(kPrefix.size())));
     const WallTime start_time = query.filter.period.start_time;
     LogCursor cursor;
-    cursor.set_start_time(to_unix_microseconds(start_time > WallTime() ? std::min(start_time, stored_time) : stored_time));
+    cursor.set_start_time(
+        to_unix_microseconds(start_time > WallTime() ? std::min(start_time, stored_time) : stored_time));
     return cursor;
   }
   if (query.cursor.starts_with('{')) {

@@ -323,7 +323,8 @@ class LedgerReader {
     if (is_staged) return LegacyState::Staged;
     if (is_damaged) return LegacyState::Lost;
     std::set<std::string> intent_names;
-    for (auto name = intents_.lower_bound(attempt.id + "-"); name != intents_.end() && name->starts_with(attempt.id + "-");)
+    for (auto name = intents_.lower_bound(attempt.id + "-");
+         name != intents_.end() && name->starts_with(attempt.id + "-");)
       intent_names.insert(*name++);
     for (const std::string& name : intent_names) {
       if (tombstone_path.empty()) break;
@@ -418,9 +419,8 @@ Result<> visit_legacy_files(std::span<const LegacyStore> stores, std::span<Legac
     }
     for (std::size_t index = 0; index < stores.size(); ++index)
       RETURN_IF_ERROR(readers[index].read_files(store_files[index]));
-    std::erase_if(files, [&](const LegacyFile& file) {
-      return file.record.key.file.tenant.empty() || tenant == kEventTenant;
-    });
+    std::erase_if(
+        files, [&](const LegacyFile& file) { return file.record.key.file.tenant.empty() || tenant == kEventTenant; });
     return visit(files).map([&] { files.clear(); });
   };
   RETURN_IF_ERROR(order.visit_batches("", visit_batch));

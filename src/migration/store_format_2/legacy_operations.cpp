@@ -294,21 +294,20 @@ class DeliveryReader final : public DeliveryConverter {
     ASSIGN_OR_RETURN(const auto text, products_.find_value(product->id));
     const ProductProgress progress(text.value_or(""));
     return products_.set_value(
-        product->id,
-        fmt::format("{} {} {} {}", std::max<std::uint64_t>(progress.file_count, product->file_count),
-                    progress.arrival_count + 1,
-                    std::max(progress.last_release_time, encode_stored_time(release.release_time)),
-                    is_complete ? "completed" : open_event));
+        product->id, fmt::format("{} {} {} {}", std::max<std::uint64_t>(progress.file_count, product->file_count),
+                                 progress.arrival_count + 1,
+                                 std::max(progress.last_release_time, encode_stored_time(release.release_time)),
+                                 is_complete ? "completed" : open_event));
   }
 
   Result<> convert_products(std::span<const TemporaryMap::Entry> products) const {
     for (const auto& [id, text] : products) {
       const ProductProgress progress(text);
-      RETURN_IF_ERROR(add_statement_(
-          {"INSERT INTO delivery_products (tenant, product, file_count, arrival_count, checked_count,"
-           " last_release_time, event) VALUES ($1, $2, $3, $4, 0, $5, $6) ON CONFLICT DO NOTHING",
-           {tenant_, id, std::min<std::uint64_t>(progress.file_count, INT64_MAX), progress.arrival_count,
-            progress.last_release_time, progress.event}}));
+      RETURN_IF_ERROR(
+          add_statement_({"INSERT INTO delivery_products (tenant, product, file_count, arrival_count, checked_count,"
+                          " last_release_time, event) VALUES ($1, $2, $3, $4, 0, $5, $6) ON CONFLICT DO NOTHING",
+                          {tenant_, id, std::min<std::uint64_t>(progress.file_count, INT64_MAX), progress.arrival_count,
+                           progress.last_release_time, progress.event}}));
     }
     return {};
   }
@@ -391,9 +390,9 @@ Result<> LogIndexWriter::add_files(std::span<const LegacyFile> files) {
     if (file.sequence == 0 || !file.log_entry) continue;
     const auto [page_number, offset] = std::div(file.sequence - 1, kLegacyIndexPageSize);
     page_count_ = std::max(page_count_, page_number + 1);
-    RETURN_IF_ERROR(entries_.set_value(
-        fmt::format("{} {:06}", page_number, offset),
-        fmt::format("{} {} {}", file.log_entry->number, file.record.store_index, get_chain_name(file.log_entry->chain))));
+    RETURN_IF_ERROR(entries_.set_value(fmt::format("{} {:06}", page_number, offset),
+                                       fmt::format("{} {} {}", file.log_entry->number, file.record.store_index,
+                                                   get_chain_name(file.log_entry->chain))));
   }
   return {};
 }

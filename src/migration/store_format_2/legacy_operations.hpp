@@ -26,9 +26,9 @@ class DeliveryConverter {
 
 /// Passes the rows that continue the delivery of `tenant` to `add_statement`. `stores` must outlive the result.
 Result<std::unique_ptr<DeliveryConverter>> start_delivery_conversion(std::span<const LegacyStore> stores,
-                                                                   const std::string& tenant,
-                                                                   const legacy_log::Index& log_index,
-                                                                   StatementSink add_statement);
+                                                                     const std::string& tenant,
+                                                                     const legacy_log::Index& log_index,
+                                                                     StatementSink add_statement);
 
 /// Returns an index that has only its summaries.
 Result<legacy_log::Index> read_log_summaries(std::span<const LegacyStore> stores, const std::string& tenant);

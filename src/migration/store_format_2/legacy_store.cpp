@@ -197,7 +197,7 @@ Result<> LegacyStore::read_copy_id() {
 }
 
 bool LegacyStore::is_shareable() const {
-  constexpr std::uint32_t kLocalTypes[] = {EXT4_SUPER_MAGIC, XFS_SUPER_MAGIC,       BTRFS_SUPER_MAGIC,   F2FS_SUPER_MAGIC,
+  constexpr std::uint32_t kLocalTypes[] = {EXT4_SUPER_MAGIC, XFS_SUPER_MAGIC,       BTRFS_SUPER_MAGIC, F2FS_SUPER_MAGIC,
                                            TMPFS_MAGIC,      OVERLAYFS_SUPER_MAGIC, 0x2fc12fc1 /* ZFS */};
   struct statfs volume{};
   return client_ || ::statfs(blobs_->get_location().c_str(), &volume) != 0 ||

@@ -287,8 +287,9 @@ class Migration {
 
   Result<> import_tenant(std::vector<JournalImport>& imports, const std::string& tenant) {
     ASSIGN_OR_RETURN(legacy_log::Index log_index, read_log_summaries(stores_, tenant));
-    ASSIGN_OR_RETURN(const auto deliveries, start_delivery_conversion(stores_, tenant, log_index,
-                                                                      std::bind_front(&Migration::add_statement, this)));
+    ASSIGN_OR_RETURN(
+        const auto deliveries,
+        start_delivery_conversion(stores_, tenant, log_index, std::bind_front(&Migration::add_statement, this)));
     LogIndexWriter log_writer;
     const auto import_batch = [&](std::span<LegacyFile> files) -> Result<> {
       std::vector<std::vector<const LegacyFile*>> store_files(stores_.size());
