@@ -102,10 +102,5 @@ moved 300 MB with up to three packet threads. They covered three MTUs, each `cod
 
 ## What remains
 
-1. Check whether a full queue also starves the send account of a real relay: its memory reaches the whole buffer in `chain_rates.py`. Trace the low rates across veth.
-2. Lanes, which replace both pipelines and the cooperative pool. A lane owns a socket, a key, packet numbers, a `HandoffSender`, a `HandoffReceiver` and its `SymbolSlot`s, and a hash of the generation selects it.
-   The queue, credit, quotas and congestion control stay on the node's thread, and exchange only batch descriptors with it. A lane should handle a run of packets of one handoff in one step: it then
-   parses one header, and needs no `DataPacket` or `DeferredPacket`, which are a large part of the 28%. The simulator polls lanes in index order.
-3. Send without a copy, on a real network card. A block must then stay allocated until the kernel's completion: if it were reused for plaintext while queued, that plaintext would leave unencrypted. That rules out `vmsplice`.
-4. Give the satellites' 1.5 s/GB another route: the ciphers, copies and kernel work of that fleet alone are 69% of 3.5. The emulated network also copies ciphertext twice more than a real one.
-5. Cut the passes at both ends. Nothing was done there.
+[Runs of packets, and lanes](packet-lanes.md) continues this work. It found that the prototype is as fast with a copying send, so that is not what limits the product.
+A send without a copy must keep a block until the kernel's completion: if it were reused for plaintext while queued, that plaintext would leave unencrypted. That rules out `vmsplice`.

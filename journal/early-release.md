@@ -79,6 +79,6 @@ Idle for 60 s, a chain of four nodes took 100, 104 and 102 ms of CPU time, and w
 
 ## What remains
 
-- At 25% loss in fades of 5 ms, a real link of 96 Mbit/s with a 50 ms round trip carries about 26 of the possible 69, in a541ae8 too. Its capacity estimate is right. At 10% loss it is full. Trace that.
+- The low rate at 25% loss in fades is [a transient of congestion control](packet-lanes.md#the-link-that-carried-26-of-69-mbits).
 - `get_hold_time()` in `link_session.cpp` can fall to one round plus the loss on such links. Change the send and the receive time together, because the credit pool divides by their ratio, and test with small buffers.
 - The relay's other costs are in [Ciphertext packets](ciphertext-packets.md).

@@ -11,7 +11,7 @@ In `hop_cost.py`, a wake-up had 17 symbols and took 82 us. About half of that do
 | Data, together with a timer or a control packet | 27 |
 | Nothing was due: a datagram of the emulation arrived early, or a busy node looked for more | 20 |
 | Only control packets arrived | 13 |
-| A timer without data | 14 |
+| A timer without data | 13 |
 
 ## Options
 
@@ -41,3 +41,12 @@ These runs excluded a link with a congestion window only while it had queued pac
 | After | .949 / .945 | .949 / .938 | .940 / .936 | .938 / .930 | .939 / .932 |
 
 The worst share is 0.003 lower on average, and the small files' median is 10 ms higher. The simulator's own CPU time fell by 15 to 20%.
+
+`hop_cost.py` on a heavily loaded machine gave 2.86 and 2.44 CPU s/GB, against 3.34 and 2.91 directly before each. On an idle Zen 3 guest it gave 3.41, 3.76 and 3.80, with 29 symbols for each wake-up, and with the sources' encryption.
+a541ae8, which polls that fleet every 5 ms, gave 3.79, 3.93 and 4.00 there, with 52 symbols. **The target of 1.5 is missed by far.** No real full-size run had this change when I wrote this.
+
+## What remains
+
+1. Check the real network's loss and the shares in a full-size run, because bursts are up to three times as long. `kMaxInterval` of 1 ms undoes the change.
+2. Of the remaining steps, 31% only receive a control packet, and 27% are a link's timer other than its pacer's. A message is acknowledged after 10 ms, which wakes both ends. A longer delay needs a feature bit, because the peer's timeout assumes it.
+3. An idle node of the emulation still wakes twice for a datagram, and copies ciphertext twice more than a real one.
