@@ -33,7 +33,7 @@ I ran the prototype, with a copying send, and two builds of `relay_rate 1 1 1400
 | Not kept: a poll after each 8 batches | None within the noise. A saturated node's queue would move into its socket, which drops packets |
 | Not kept: mimalloc | 0 to 5% |
 
-I expected runs to save 15%, which was their share of the profile. The work for each packet had mostly hidden the wait for memory. Blocks of 32 handoffs added 20 KB to a satellite's heap, so they are smaller.
+I expected runs to save 15%, which was their share of the profile. The work for each packet had mostly hidden the wait for memory. Blocks of 32 handoffs added 20 KB to a satellite's mean heap of about 100 KB in `demo`. They now have 2 KiB, and add 7 KB.
 
 **The largest gain was in no profile of the benchmark.** With GCC 12, `std::ranges::copy` copies a const range byte by byte: 495 ns for a packet, where `memcpy` takes 8. Only the emulated network and the simulator copy ciphertext.
 Once sources encrypted, that was 20% of an emulated satellite's samples.
