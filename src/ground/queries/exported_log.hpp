@@ -19,16 +19,27 @@ inline std::string get_exported_key(std::string_view tenant, const auto& name) {
 /// Returns the last sequence number whose release is the same in `head` as it was in the given epoch.
 std::int64_t find_retained_sequence(const exported_log::Head& head, std::int64_t lineage_id, std::int64_t epoch);
 
-/// Blocking, for one thread. Several processes may export one log.
+/// Blocking, for one thread. Several processes may export one log. One that finds its work done skips ever more passes
+/// for that tenant, so the last writer keeps the log current, and the others only check that it still does.
 class LogExporter {
  public:
+  static constexpr int kMaxSkippedPassCount = 31;
+
   /// Exports the new releases of each tenant of a bucket, or of each that `tenant grant` has admitted to a directory.
-  Result<> export_logs(const CatalogReader& catalog);
+  /// With `is_last_pass`, it skips no tenant.
+  Result<> export_logs(const CatalogReader& catalog, bool is_last_pass = false);
 
  private:
-  /// The epoch and the last sequence number of the head that this process has last read or written, by tenant. If it
-  /// has overwritten a later head, the catalog is ahead of this position, so the next pass repairs that.
-  std::map<std::string, std::pair<std::int64_t, std::int64_t>> positions_;
+  struct TenantState {
+    /// The epoch and the last sequence number of the head that this process has last read or written. If it has
+    /// overwritten a later head, the catalog is ahead of this position, so the next pass repairs that.
+    std::pair<std::int64_t, std::int64_t> position;
+    int skipped_pass_count = 0;  ///< After the last read of the head.
+    std::int64_t next_pass_number = 0;
+  };
+
+  std::map<std::string, TenantState> tenants_;
+  std::int64_t pass_number_ = 0;
 };
 
 /// `store_locations` replace those that the log names.

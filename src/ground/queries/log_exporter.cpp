@@ -44,15 +44,19 @@ Result<> rewind_head(const CatalogReader& catalog, const std::string& tenant, He
   return {};
 }
 
-/// Returns the last sequence number of the stored head.
-Result<std::int64_t> export_log(const CatalogReader& catalog, BlobStore& store, const std::string& tenant,
-                                std::int64_t last_sequence) {
+struct ExportOutcome {
+  std::int64_t last_sequence = -1;  ///< Of the stored head, if that is complete.
+  bool was_current = false;
+};
+
+Result<ExportOutcome> export_log(const CatalogReader& catalog, BlobStore& store, const std::string& tenant,
+                                 std::int64_t last_sequence) {
   ASSIGN_OR_RETURN(const auto text, store.read_record(get_exported_key(tenant, "head")));
   Head head;
   if (!text || !parse_checked_record(*text, head)) head.Clear();
   if (head.lineage_id() == catalog.get_lineage_id() && head.epoch() == catalog.get_epoch() &&
       head.last_sequence() >= last_sequence && head.is_complete())
-    return head.last_sequence();
+    return ExportOutcome{head.last_sequence(), /*was_current=*/true};
   RETURN_IF_ERROR(rewind_head(catalog, tenant, head));
   head.set_is_complete(false);
   Page& page = *head.mutable_last_page();
@@ -74,7 +78,7 @@ Result<std::int64_t> export_log(const CatalogReader& catalog, BlobStore& store, 
     page.clear_releases();
   }
   RETURN_IF_ERROR(store.replace_record(get_exported_key(tenant, "head"), encode_checked_record(head)));
-  return head.is_complete() ? head.last_sequence() : -1;
+  return ExportOutcome{head.is_complete() ? head.last_sequence() : -1};
 }
 
 }  // namespace
@@ -87,11 +91,14 @@ std::int64_t find_retained_sequence(const Head& head, std::int64_t lineage_id, s
   return sequence;
 }
 
-Result<> LogExporter::export_logs(const CatalogReader& catalog) {
+Result<> LogExporter::export_logs(const CatalogReader& catalog, bool is_last_pass) {
+  ++pass_number_;
   ASSIGN_OR_RETURN(BlobStore* const store, catalog.get_first_store());
   ASSIGN_OR_RETURN(auto tenants, store->is_remote() ? catalog.select_tenants(std::nullopt)
                                                     : store->list_entries(std::string(kExportedLogArea)));
-  std::erase_if(tenants, [](const std::string& tenant) { return !validate_tenant_name(tenant); });
+  std::erase_if(tenants, [&](const std::string& tenant) {
+    return !validate_tenant_name(tenant) || (!is_last_pass && pass_number_ < tenants_[tenant].next_pass_number);
+  });
   if (tenants.empty()) return {};
   Statements statements;
   for (const std::string& tenant : tenants)
@@ -100,16 +107,21 @@ Result<> LogExporter::export_logs(const CatalogReader& catalog) {
   std::vector<std::pair<std::string, std::int64_t>> jobs;
   for (std::size_t index = 0; index < tenants.size(); ++index) {
     const std::int64_t last_sequence = results[index].rows[0][0].get_integer();
-    if (positions_[tenants[index]] != std::pair(catalog.get_epoch(), last_sequence))
+    if (tenants_[tenants[index]].position != std::pair(catalog.get_epoch(), last_sequence))
       jobs.emplace_back(tenants[index], last_sequence);
   }
   if (jobs.empty()) return {};
   RETURN_IF_ERROR(check_presence(*store));
   const auto run_job = [&](std::size_t index) {
     const auto& [tenant, last_sequence] = jobs[index];
-    const Result<std::int64_t> sequence = export_log(CatalogReader(catalog), *store, tenant, last_sequence);
-    positions_.at(tenant) = {catalog.get_epoch(), sequence.value_or(-1)};
-    return sequence.map([](std::int64_t) {});
+    const Result<ExportOutcome> result = export_log(CatalogReader(catalog), *store, tenant, last_sequence);
+    const ExportOutcome outcome = result.value_or(ExportOutcome());
+    TenantState& state = tenants_.at(tenant);
+    state.position = {catalog.get_epoch(), outcome.last_sequence};
+    state.skipped_pass_count =
+        outcome.was_current ? std::min(2 * state.skipped_pass_count + 1, kMaxSkippedPassCount) : 0;
+    state.next_pass_number = pass_number_ + 1 + state.skipped_pass_count;
+    return result.map([](ExportOutcome) {});
   };
   return run_in_parallel(jobs.size(), run_job, store->get_max_caller_count()).get_first_failure();
 }

@@ -61,7 +61,7 @@ struct CatalogMaintenance::State {
       lock.unlock();
       const TimePoint start_time = TimePoint::clock::now();
       if (const auto catalog = CatalogReader::open(*database, stores))
-        report_result("log_export_failed", exporter.export_logs(*catalog), last_message);
+        report_result("log_export_failed", exporter.export_logs(*catalog, is_last), last_message);
       // Longer pauses leave a busy store to the releases.
       pause = std::clamp<Duration>(2 * (TimePoint::clock::now() - start_time), kLogExportInterval, 10s);
       lock.lock();

@@ -79,6 +79,29 @@ TEST_P(ExportedLogTest, StartTimeReadsNoEarlierPageAndOmitsNoReleaseOfASlowClock
   EXPECT_EQ(source->read_page({}).error().code, ErrorCode::Corrupt);
 }
 
+TEST_P(ExportedLogTest, StandbyExporterSkipsPassesAndTakesOverWithinTheirLimit) {
+  LogExporter standby;
+  for (int index = 0; index < 100; ++index) {
+    add_releases(fmt::format("{}-", index), 1);
+    export_logs();
+    require_value(standby.export_logs(catalog.get_reader()));
+    EXPECT_EQ(list_new_ids().size(), 1);
+  }
+  auto expected_ids = add_releases("last-pass-", 1);
+  require_value(standby.export_logs(catalog.get_reader()));
+  EXPECT_TRUE(list_new_ids().empty());
+  require_value(LogExporter(standby).export_logs(catalog.get_reader(), /*is_last_pass=*/true));
+  EXPECT_EQ(list_new_ids(), expected_ids);
+
+  expected_ids = add_releases("takeover-", 1);
+  for (int count = 0; count < LogExporter::kMaxSkippedPassCount; ++count)
+    require_value(standby.export_logs(catalog.get_reader()));
+  EXPECT_EQ(list_new_ids(), expected_ids);
+  expected_ids = add_releases("next-", 1);
+  require_value(standby.export_logs(catalog.get_reader()));
+  EXPECT_EQ(list_new_ids(), expected_ids);
+}
+
 TEST_P(ExportedLogTest, LongLogGivesNoAnswerUntilItIsComplete) {
   const auto expected_ids = add_releases("", 9000);
   export_logs();
