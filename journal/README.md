@@ -15,6 +15,7 @@ its paths; [the manual](../README.md#manual) describes today's. [`bugs`](bugs/) 
 - [Link feedback and framing](link-feedback.md)
 - [Link security](link-security.md)
 - [Encryption from the satellite to the ground](end-to-end-encryption.md)
+- [Review of the keys and the stream cipher](key-review.md)
 - [Capacity estimation and pacing](capacity-estimation.md)
 - [Congestion control on shared bottlenecks](congestion-control.md)
 - [Long fades and MTU black holes](long-fades.md)
@@ -116,6 +117,7 @@ its paths; [the manual](../README.md#manual) describes today's. [`bugs`](bugs/) 
 - [Shards against the pipeline](relay-shards.md)
 - [Several cores for one node's packets](packet-threads.md)
 - [Runs of packets, and lanes](packet-lanes.md)
+- [Fewer wake-ups of a busy satellite](step-coalescing.md)
 - [Memory layout, slow deletion and the measuring method](node-memory-layout.md)
 - [The event loop and the emulated network](event-loop.md)
 - [The CPU time of an idle node](idle-cost.md)

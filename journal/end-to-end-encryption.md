@@ -21,7 +21,7 @@ A repair reads any generation again, so its ciphertext must depend only on the k
 | AES-XTS | 0.15 | Needs no IV, but a damaged read shows which 16-byte blocks differ |
 | AES-SIV of RFC 5297 | 1.7 at each end | Its CMAC is serial |
 | AES-GCM-SIV | Not measured | OpenSSL 3.0 lacks it. libgcrypt has it, but needs a contiguous copy and a second cryptographic library in flight |
-| **SIV from HMAC-SHA256, GMAC and CTR** | 0.24; 0.15 on the ground | Chosen |
+| **SIV from HMAC-SHA256, GMAC and CTR** | 0.24; 0.15 on the ground | Chosen at first. [The review](key-review.md) replaced it by AES-GCM-SIV |
 
 That is the generic construction of Rogaway and Shrimpton. As in GCM-SIV, a universal hash shortens the input of the pseudorandom function: the HMAC covers the stream ID, the generation's index and a secret GMAC of each symbol.
 **It is composed here from library calls, so it has no test vector of its own.** Each generation starts with its IV, which costs 0.018% at MTU 1500.
@@ -94,10 +94,9 @@ No pass over the bytes is left whose removal would gain a tenth, so the full-siz
 
 ## What remains
 
-1. A review of the key handling by someone who did not write it: `base/crypto/stream_keys`, `node/ground/stream_key_store` and `fleet/agent/stream_key_replica`.
+1. The items of [the review](key-review.md#what-remains).
 2. File queries and telemetry show tenants, file IDs and names to relays. `StreamSealer::seal_envelope()` could seal both, at 54 bytes each.
-3. The installation key outlives the revocation of a ground node. `keys revoke` could add a new one for the satellites that are installed later, and the same step could give one to a CA of 0.3.0,
-   whose satellites send without encryption after the loss of their state until they meet the ground again.
+3. A CA of 0.3.0 has no installation key, so its satellites send without encryption after the loss of their state, until they meet the ground again.
 4. A satellite that restarts after its keys have changed sends its open segments again. Keeping the previous ephemeral key for probes would avoid that.
 5. Erasure replaces a file, and scrubs neither its old blocks nor the copies that Protocol Buffers make in memory.
 6. The ring has about 700 bytes for each ground node, and each one that joins writes it twice. Beyond about 100 nodes that start together, give each member a row.

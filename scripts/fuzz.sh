@@ -12,9 +12,12 @@ targets=("${@:2}")
 
 # run_target SECONDS TARGET prints one line. `edges` counts the instrumented control-flow edges that the corpus reaches.
 run_target() {
-  local log=build/fuzz/findings/$2.log
+  local log=build/fuzz/findings/$2.log is_entropic=1
+  # Whole nodes have 60,000 features, whose entropy schedule takes up to a quarter of the time (journal/key-review.md).
+  [[ $2 != peer_* && $2 != node_state_files ]] || is_entropic=0
   if UBSAN_OPTIONS=print_stacktrace=1 build/fuzz/crossflow_fuzzer "--target=$2" "-max_total_time=$1" -max_len=8192 \
-    -timeout=30 "-artifact_prefix=build/fuzz/findings/$2-" "build/fuzz/corpus/$2" &>"$log"; then
+    -timeout=30 "-entropic=$is_entropic" "-artifact_prefix=build/fuzz/findings/$2-" "build/fuzz/corpus/$2" \
+    &>"$log"; then
     awk -v name="$2" '$2 == "DONE" { printf "%-24s %9d executions %6d edges\n", name, substr($1, 2), $4 }' "$log"
   else
     printf '%-24s FAILED, see %s\n' "$2" "$log"

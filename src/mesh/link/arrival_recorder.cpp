@@ -135,7 +135,7 @@ void ArrivalRecorder::fill_feedback(Feedback& feedback, TimePoint now) {
   reported_gap_count_ = std::max(reported_gap_count_, gap_count_);
   feedback.highest_packet_number = reported_number_ = select_reported_number(now);
   feedback.missing_packet_count = highest_number_ - received_count_;
-  for (std::uint64_t number = reported_number_ + 1; number < highest_number_; ++number)
+  for (std::uint64_t number = highest_number_ - 1; number > reported_number_; --number)
     feedback.missing_packet_count -= find_arrival(number) == nullptr ? 1 : 0;
   feedback.arrival_microseconds = to_wire_microseconds(get_slot(reported_number_).time);
   feedback.delay_microseconds = to_wire_microseconds(now) - feedback.arrival_microseconds;

@@ -84,7 +84,7 @@ void mutate_datagram(Bytes& datagram, Layer layer, MessageMutator& mutator) {
   const std::optional<PacketType> type = parse_packet_type(datagram);
   if (layer != Layer::Packets) {
     if (type == PacketType::Control) datagram = mutate_control_packet(datagram, layer, mutator);
-  } else if (type == PacketType::Data) {  // The symbol is opaque, and any other size is rejected at once.
+  } else if (is_data_packet(datagram)) {  // The symbol is opaque, and any other size is rejected at once.
     Bytes framing = to_bytes(ByteView(datagram).first(kFramingBytes));
     mutator.mutate_message(framing);
     std::copy_n(framing.begin(), std::min(framing.size(), kFramingBytes), datagram.begin());
@@ -184,8 +184,7 @@ class NodeChain {
     nodes_[index]->poll(now_, host);
     for (auto& [port, datagram] : std::exchange(host.sent_datagrams, {})) {
       const std::size_t peer_index = port == 0 ? index - 1 : index + 1;
-      const bool is_lost =
-          parse_packet_type(datagram) == PacketType::Data && random_.draw_fraction() < kLossProbability;
+      const bool is_lost = is_data_packet(datagram) && random_.draw_fraction() < kLossProbability;
       if (peer_index >= nodes_.size() || is_lost) continue;
       mutate_datagram(datagram, layer_, mutator_);
       datagram.shrink_to_fit();  // AddressSanitizer then detects a read past the end.

@@ -275,16 +275,18 @@ TEST(RepairTest, KeepsCopyWhileAllRepliesAreLostForLongerThanEveryTimeout) {
 }
 
 TEST(CorruptionTest, ResendsSegmentUnderNewEpochAfterBitFlipAnywhereInFirstSymbol) {
-  TransferNetwork network;
-  for (std::size_t offset = 0; offset < 200; ++offset) {
-    network.batch_filter = [offset, mask = 1 << offset % 8](SymbolBatch& batch) mutable {
-      batch.symbols[0].data()[offset] ^= std::exchange(mask, 0);
-      return 0s;
-    };
-    ASSERT_TRUE(network.deliver_file(network.submit_file({std::to_string(offset), 3000, offset})));
-    ASSERT_EQ(network.sum_counter(&ReceiverCounters::corrupt_segments), offset + 1);
+  for (const auto& ground_key : {TransferNetworkSettings().ground_key, {}}) {
+    TransferNetwork network({.ground_key = ground_key});
+    for (std::size_t offset = 0; offset < 200; ++offset) {
+      network.batch_filter = [offset, mask = 1 << offset % 8](SymbolBatch& batch) mutable {
+        batch.symbols[0].data()[offset] ^= std::exchange(mask, 0);
+        return 0s;
+      };
+      ASSERT_TRUE(network.deliver_file(network.submit_file({std::to_string(offset), 3000, offset})));
+      ASSERT_EQ(network.sum_counter(&ReceiverCounters::corrupt_segments), offset + 1);
+    }
+    EXPECT_EQ(network.release_counts.size(), 200);
   }
-  EXPECT_EQ(network.release_counts.size(), 200);
 }
 
 TEST(CorruptionTest, RetransmissionRepairsAGenerationThatHoldsOnlyAFalseMixture) {
