@@ -316,7 +316,7 @@ Result<std::optional<CompleteUpload>> Uploads::verify_upload(const StagedFile& f
                                 *step);
   }
   if (segments.size() < segment_hashes.size()) return std::nullopt;
-  const auto change_time = read_back_upload(*row, file, segments, std::move(check), release.name, now);
+  const auto change_time = read_back_upload(*row, file, segments, std::move(check), release, now);
   if (change_time) return CompleteUpload{*row, *change_time};
   const Error error = explain_error(*row, change_time.error());
   const ErrorCode code = error.code;
@@ -334,11 +334,11 @@ Error Uploads::explain_error(const UploadRow& row, const Error& error) const {
 
 Result<std::optional<ChangeTime>> Uploads::read_back_upload(const UploadRow& row, const StagedFile& file,
                                                             const StoredSegments& segments, FileHashCheck check,
-                                                            const std::string& name, WallTime now) {
+                                                            const ReleaseInfo& release, WallTime now) {
   BlobStore& store = get_store(row);
   const Attempt& attempt = row.upload.attempt;
   // A file that must wait for its tenant's directory is not read again at each query.
-  RETURN_IF_ERROR(store.check_destination(attempt.file));
+  RETURN_IF_ERROR(store.check_destination(attempt.file, release));
   ASSIGN_OR_RETURN(std::unique_ptr<File> content, store.complete_upload(row.upload, file, segments));
   std::vector<ContentRange> ranges;
   for (const auto& [index, segment] : segments)
@@ -347,7 +347,7 @@ Result<std::optional<ChangeTime>> Uploads::read_back_upload(const UploadRow& row
   const bool is_hashed = !settings_.content_handler->has_payload() || ReadBack::has_known_hash(ranges, check);
   if (!content && is_hashed) return ChangeTime{};
   if (!content) {
-    ASSIGN_OR_RETURN(content, store.open_release(store.get_release_path(attempt, name)));
+    ASSIGN_OR_RETURN(content, store.open_release(store.get_release_path(attempt, release.name)));
   }
   ASSIGN_OR_RETURN(const ChangeTime change_time, content->get_change_time());
   if (store.take_early_read_back(attempt, ranges.size()) && is_hashed) return change_time;
@@ -391,7 +391,7 @@ void Uploads::record_store_error(const DeliveryKey& key, std::size_t store_index
 
 bool Uploads::should_move_upload(const UploadRow& row, Duration min_duration) {
   const TimePoint now = read_clock_();
-  const std::lock_guard lock(mutex_);
+  std::unique_lock lock(mutex_);
   if (stalls_.size() == kMaxCachedUploadCount) stalls_.clear();
   Stall& stall = stalls_.try_emplace(row.id, now, row.remaining_bytes, now).first->second;
   // The store works for another node, or has worked meanwhile.
@@ -401,7 +401,10 @@ bool Uploads::should_move_upload(const UploadRow& row, Duration min_duration) {
     stall = {now, row.remaining_bytes};
   stall.report_time = now;
   const auto stored_bytes = static_cast<double>(row.size - row.remaining_bytes);
-  return now - stall.start_time >= min_duration + from_seconds(stored_bytes / kResendBytesPerSecond);
+  if (now - stall.start_time < min_duration + from_seconds(stored_bytes / kResendBytesPerSecond)) return false;
+  lock.unlock();
+  return std::ranges::any_of(selector_.list_candidates({row.store_index}),
+                             [&](std::size_t index) { return locations_[index].store->has_space(row.size); });
 }
 
 Result<std::set<FileKey>> Uploads::report_stalled_store(std::size_t store_index, const std::set<FileKey>& files,

@@ -72,7 +72,7 @@ class Uploads {
   };
 
   /// Records evidence that the store of `row` fails or stalls. Returns whether the upload has advanced so slowly, and
-  /// for so long, that sending it again is faster.
+  /// for so long, that sending it again is faster, and another store has space for it.
   bool should_move_upload(const UploadRow& row, Duration min_duration);
   /// Returns nullopt if the file ID is decided.
   Result<std::optional<UploadRow>> acquire_upload(const StagedFile& file, WallTime now);
@@ -83,7 +83,7 @@ class Uploads {
   Result<std::optional<UploadRow>> read_upload(const DeliveryKey& key);
   Result<std::optional<ChangeTime>> read_back_upload(const UploadRow& row, const StagedFile& file,
                                                      const StoredSegments& segments, FileHashCheck check,
-                                                     const std::string& name, WallTime now);
+                                                     const ReleaseInfo& release, WallTime now);
   Result<> abandon_upload(const UploadRow& row);
   /// Returns the number of uploads that `condition` selects and that are now gone.
   Result<std::size_t> remove_uploads(const char* condition, std::vector<SqlValue> parameters);

@@ -70,9 +70,11 @@ class BlobStore {
   virtual Result<> remove_record(const std::string& key) = 0;
   /// Fails unless the store takes a write, and has space for `byte_count` bytes of content.
   virtual Result<> probe_write_access(std::uint64_t byte_count) = 0;
+  /// Returns whether an upload of `byte_count` bytes could start now. It writes nothing.
+  virtual bool has_space(std::uint64_t /*byte_count*/) { return true; }
 
   /// Fails with Conflict if the tenant's directory could not take the file `key` now.
-  virtual Result<> check_destination(const FileKey& /*key*/) { return {}; }
+  virtual Result<> check_destination(const FileKey& /*key*/, const ReleaseInfo& /*release*/) { return {}; }
   /// Durably stores and verifies each blob, whose attempt is new, and sets its verified_change_time.
   virtual BatchResults stage_blobs(std::span<Blob* const> blobs) = 0;
   /// Reads a blob that another process has staged, and sets its verified_change_time. Fails with Corrupt if it differs.

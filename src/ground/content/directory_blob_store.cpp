@@ -24,6 +24,7 @@ constexpr std::string_view kRevokedSuffix = "-revoked";
 constexpr const char* kContentName = "/content";
 /// Concurrent syncs share the commits of the volume's journal.
 constexpr std::size_t kMaxSyncThreadCount = 32;
+constexpr std::size_t kMaxFailedComparisonCount = 1000;
 
 /// Names an empty file in an upload's directory, which precedes every write of the segment.
 std::string get_intent_name(std::uint32_t index, const Digest& hash) {
@@ -101,9 +102,14 @@ class DirectoryBlobStore final : public BlobStore {
     return result;
   }
 
-  Result<> check_destination(const FileKey& key) override {
+  bool has_space(std::uint64_t byte_count) override {
+    if (is_posix_) return space_.check_space(byte_count).has_value();
+    return file_system_.get_available_bytes(root_).value_or(0) >= byte_count;
+  }
+
+  Result<> check_destination(const FileKey& key, const ReleaseInfo& release) override {
     RETURN_IF_ERROR(check_tenant_directory(key.tenant));
-    return check_vacancy(key);
+    return check_vacancy(key, release);
   }
 
   BatchResults stage_blobs(std::span<Blob* const> blobs) override {
@@ -114,7 +120,7 @@ class DirectoryBlobStore final : public BlobStore {
     std::uint64_t byte_count = 0;
     results.apply_step([&](std::size_t index) -> Result<> {
       const Blob& blob = *blobs[index];
-      RETURN_IF_ERROR(check_vacancy(blob.attempt.file));
+      RETURN_IF_ERROR(check_vacancy(blob.attempt.file, *blob.release));
       if (blob.upload) return {};
       RETURN_IF_ERROR(space_.check_space(byte_count + blob.release->size));
       byte_count += blob.release->size;
@@ -144,9 +150,10 @@ class DirectoryBlobStore final : public BlobStore {
       ASSIGN_OR_RETURN(const auto content, file_system_.open_file(get_content_path(blob), OpenMode::Read));
       ASSIGN_OR_RETURN(const ChangeTime change_time, content->get_change_time());
       if (change_time != blob.verified_change_time) return make_change_error(get_content_path(blob));
-      RETURN_IF_ERROR(file_system_.rename_directory(get_blob_path(blob.attempt), get_published_path(blob.attempt.file),
-                                                    /*leaves_tombstone=*/true));
-      return check_published_content(blob, *content);
+      const Result<> result = file_system_.rename_directory(
+          get_blob_path(blob.attempt), get_published_path(blob.attempt.file), /*leaves_tombstone=*/true);
+      if (!result && result.error().code == ErrorCode::AlreadyExists) return publish_identical_file(blob);
+      return result.and_then([&] { return check_published_content(blob, *content); });
     });
     forget_areas(results.get_first_failure());
     // After a sync of only the tenant's directory, Btrfs would replay the rename without its tombstone.
@@ -267,11 +274,11 @@ class DirectoryBlobStore final : public BlobStore {
 
   /// The rename is atomic for the tenant. After a crash, a collector removes the result as an upload without a row.
   Result<> remove_release(const Attempt& attempt) override {
-    const std::string path = get_upload_path({attempt.file, "removed-" + names_.draw_name()});
+    const std::string path = draw_removal_path(attempt.file);
     ASSIGN_OR_RETURN(const PathKind kind, file_system_.get_path_kind(get_published_path(attempt.file)));
     if (kind == PathKind::Directory) {
       forget_areas(check_writable_directory(file_system_, get_parent_path(path)));
-      RETURN_IF_ERROR(prepare_area(kStagingArea, attempt.file.tenant));
+      RETURN_IF_ERROR(prepare_area(kPublicationArea, attempt.file.tenant));
       const Result<> result =
           file_system_.rename_directory(get_published_path(attempt.file), path, /*leaves_tombstone=*/false);
       if (!result && file_system_.has_path(get_published_path(attempt.file)) != false)
@@ -302,6 +309,10 @@ class DirectoryBlobStore final : public BlobStore {
   }
   [[nodiscard]] std::string get_complete_upload_path(const Attempt& attempt) const {
     return get_path(attempt.get_key(kPublicationArea));
+  }
+  /// Its parent exists since the file's publication, so a full volume needs no new directory.
+  std::string draw_removal_path(const FileKey& key) {
+    return get_complete_upload_path({key, "removed-" + names_.draw_name()});
   }
   [[nodiscard]] std::string get_tenant_path(const FileKey& key) const { return root_ + "/" + key.tenant; }
   [[nodiscard]] std::string get_published_path(const FileKey& key) const {
@@ -397,13 +408,50 @@ class DirectoryBlobStore final : public BlobStore {
     return result;
   }
 
-  Result<> check_vacancy(const FileKey& key) {
+  /// An identical file does not occupy the path.
+  Result<> check_vacancy(const FileKey& key, const ReleaseInfo& release) {
     const std::string path = get_published_path(key);
     ASSIGN_OR_RETURN(const PathKind kind, file_system_.get_path_kind(path));
     if (kind == PathKind::Absent) return {};
     // The rename replaces an empty directory.
     if (kind == PathKind::Directory && file_system_.list_directory(path) == std::vector<std::string>()) return {};
-    return make_error(ErrorCode::Conflict, "cannot publish {}, because that path is occupied", path);
+    return open_identical_file(key, release).map([](const auto&) {});
+  }
+
+  /// Opens the file at the path of `release`, which the backup of a running store can hold without its journal entry.
+  /// Fails with Conflict unless it has the content of `release`.
+  Result<std::unique_ptr<File>> open_identical_file(const FileKey& key, const ReleaseInfo& release) {
+    const auto conflict =
+        make_error(ErrorCode::Conflict, "cannot publish {}, because that path is occupied", get_published_path(key));
+    const std::string path = get_release_path({key}, release.name);
+    auto content = open_release(path);
+    if (!content) return conflict;
+    ASSIGN_OR_RETURN(const ChangeTime change_time, (*content)->get_change_time());
+    const std::tuple comparison{path, change_time, release.sha256};
+    std::unique_lock lock(mutex_);
+    if (failed_comparisons_.contains(comparison)) return conflict;
+    lock.unlock();
+    ASSIGN_OR_RETURN(const bool is_identical, is_intact({.release = &release}, **content, std::nullopt));
+    if (is_identical) return content;
+    lock.lock();
+    if (failed_comparisons_.size() == kMaxFailedComparisonCount) failed_comparisons_.clear();
+    failed_comparisons_.insert(comparison);
+    return conflict;
+  }
+
+  /// Makes the file that occupies the blob's path its release. The blob's rename competes with revoke_blob().
+  Result<> publish_identical_file(const Blob& blob) {
+    const FileKey& key = blob.attempt.file;
+    ASSIGN_OR_RETURN(const auto content, open_identical_file(key, *blob.release));
+    RETURN_IF_ERROR(content->sync_data());
+    const std::string path = root_ + "/" + get_release_path(blob.attempt, blob.release->name);
+    for (std::size_t end = get_tenant_path(key).size(); end != std::string::npos; end = path.find('/', end + 1))
+      RETURN_IF_ERROR(file_system_.sync_directory(path.substr(0, end)));
+    const std::string removed_path = draw_removal_path(key);
+    RETURN_IF_ERROR(
+        file_system_.rename_directory(get_blob_path(blob.attempt), removed_path, /*leaves_tombstone=*/true));
+    std::ignore = remove_path(removed_path);  // A collector repeats this.
+    return {};
   }
 
   /// The directory must be durable before the rename, or a power loss could leave only the tombstone.
@@ -567,6 +615,8 @@ class DirectoryBlobStore final : public BlobStore {
   std::atomic<bool> has_several_volumes_ = false;
   std::mutex mutex_;
   std::set<std::string> prepared_areas_;
+  /// The path, change time and expected hash of each file that blocks a release, so that no retry reads it again.
+  std::set<std::tuple<std::string, ChangeTime, Digest>> failed_comparisons_;
 };
 
 }  // namespace

@@ -30,14 +30,14 @@ TEST(ReleaseRemovalTest, RetryAfterAFailedSyncDeletesTheContentDurably) {
     require_value(store->remove_release(record));
     require_value(store->collect_staging(kStartTime));
 
-    EXPECT_THAT(require_value(process->list_directory("store/.crossflow/staging/imaging")),
+    EXPECT_THAT(require_value(process->list_directory("store/.crossflow/publishing/imaging")),
                 Not(Contains(HasSubstr("removed-"))));
     disk.lose_power();
     EXPECT_EQ(disk.mount_observer()->has_path("store/imaging/scene"), false);
   }
 }
 
-TEST(ReleaseRemovalTest, FailsIfTheStagingAreaIsDeletedBeforeTheRename) {
+TEST(ReleaseRemovalTest, FailsIfThePublicationAreaIsDeletedBeforeTheRename) {
   SimulatedDisk disk(1);
   const auto process = disk.mount_file_system();
   const auto observer = disk.mount_observer();
@@ -48,7 +48,7 @@ TEST(ReleaseRemovalTest, FailsIfTheStagingAreaIsDeletedBeforeTheRename) {
   const LedgerRecord record = require_value(store->read_record(key)).value();
 
   process->set_operation_hook([&](std::string_view operation, const std::string& /*path*/) {
-    return operation.starts_with("rename") ? remove_tree(*observer, "store/.crossflow/staging") : Result<>();
+    return operation.starts_with("rename") ? remove_tree(*observer, "store/.crossflow/publishing") : Result<>();
   });
   EXPECT_FALSE(store->remove_release(record));
   EXPECT_EQ(observer->has_path("store/imaging/scene"), true);

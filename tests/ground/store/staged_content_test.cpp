@@ -361,6 +361,32 @@ TEST_F(StagedContentTest, WaitingFileLeavesTheSegmentsOfAnotherUpload) {
   EXPECT_EQ(require_value(file_system_->list_directory(kStagingPath)), names);
 }
 
+// Its store may hang.
+TEST_F(StagedContentTest, ReleaseDoesNotAccessAnAbandonedUpload) {
+  require_value(file_.write_segment(*store_, 0));
+  const std::string path = get_parent_path(find_staged_file());
+  ASSERT_TRUE(catalog_.get_database().run_write({{"UPDATE uploads SET staging_hash = NULL, remaining_bytes = 0"}}));
+  const auto store = open_store();
+  processes_.back()->set_operation_hook([&](std::string_view operation, const std::string& current_path) {
+    EXPECT_FALSE(current_path.starts_with(path)) << operation << " " << current_path;
+    return Result<>();
+  });
+  require_value(file_.deliver_file(*store));
+  require_value(store->get_status(file_.key, kStartTime));
+  require_value(store_->collect_staging(kStartTime));
+  EXPECT_EQ(file_system_->has_path(path), false);
+}
+
+TEST_P(CommittedContentTest, FullStoreDoesNotPreventARemoval) {
+  const LedgerRecord record = require_value(file_.deliver_file(*store_));
+  const auto store = open_store();
+  disk_.set_faults({.is_full = true});
+  const Result<> result = store->remove_release(record);
+  EXPECT_TRUE(result) << describe_result(result);
+  EXPECT_FALSE(is_visible());
+  EXPECT_EQ(find_staged_file(), "");
+}
+
 TEST_P(CommittedContentTest, TombstoneIsSyncedBeforeTheDirectoryOfTheTenant) {
   std::string first_path;
   processes_[0]->set_operation_hook([&](std::string_view operation, const std::string& path) {
@@ -406,12 +432,30 @@ TEST_P(CommittedContentTest, WriteDuringTheRenameGivesNoReceipt) {
   expect_one_release();
 }
 
-// Expected to fail: the file waits until its tenant or an operator has removed the identical one.
 TEST_P(CommittedContentTest, BackupThatHoldsTheReleaseButNotItsRecordCompletes) {
   write_file("store/acme/scene/" + file_.release.name, file_.content);
   std::ignore = file_.deliver_file(*store_);
-  const Result<LedgerRecord> record = file_.deliver_file(*store_);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(record) << describe_result(record), "that path is occupied");
+  expect_one_release();
+}
+
+TEST_P(CommittedContentTest, IdenticalFileAtTheReleasePathIsDurableAtTheReceipt) {
+  const std::string path = "store/acme/scene/" + file_.release.name;
+  require_value(store_->get_guard().check_catalog());
+  for (const std::string& directory :
+       {std::string("store/acme"), std::string("store/acme/scene"), get_parent_path(path)})
+    require_value(file_system_->create_directory(directory));
+  require_value(require_value(file_system_->open_file(path, OpenMode::Create))->write_bytes(0, file_.content));
+  require_value(file_.deliver_file(*store_));
+  EXPECT_TRUE(disk_.is_durable(path));
+}
+
+TEST_P(CommittedContentTest, DifferentFileOfTheSameSizeBlocksTheReleaseAndIsReadOnce) {
+  const std::string path = "store/acme/scene/" + file_.release.name;
+  write_file(path, Bytes(file_.content.size()));
+  EXPECT_THAT(describe_result(file_.deliver_file(*store_)), HasSubstr("that path is occupied"));
+  intercept_operation("read", path, [] { ADD_FAILURE() << "the retry reads the unchanged file"; });
+  EXPECT_THAT(describe_result(file_.deliver_file(*store_)), HasSubstr("that path is occupied"));
+  EXPECT_EQ(read_whole_file(*file_system_, path), Bytes(file_.content.size()));
 }
 
 TEST_P(CommittedContentTest, ReceiptImpliesContentIfTheFileIsOverwrittenAtAnyOperation) {

@@ -23,15 +23,14 @@ class SlowStoreTest : public testing::Test {
                                .max_small_file_bytes = 200'000,
                                .store_names = {"store-a", "store-b", "store-c"}}}) {
     set_write_duration("store-b", 700ms);
-    // The files stay in the slow store, as they do once they have used up their moves.
-    EXPECT_TRUE(network_.catalog.get_database().run_schema_script(
-        "CREATE TRIGGER refuse_reports BEFORE INSERT ON stalled_stores BEGIN SELECT RAISE(ABORT, 'refused'); END"));
   }
 
   /// The store writes one segment of a large file at a time. Small files and probes stay fast.
   void set_write_duration(const std::string& store, Duration duration) {
     ground_.store_file_system->set_operation_hook([=, this](std::string_view operation, const std::string& path) {
       // Only the store that a large file's ID names has space for it.
+      if (operation == "statfs" && path.starts_with("store"))
+        return Result<>(make_error(ErrorCode::NoSpace, "{} is full", path));
       const std::size_t offset = path.find("/large-");
       if (offset == std::string::npos) return Result<>();
       if (operation == "resize" && !path.starts_with(network_.settings.store_directories.at(path[offset + 7] - '0')))

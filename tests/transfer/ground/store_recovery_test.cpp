@@ -134,6 +134,15 @@ TEST_F(StoreIsolationTest, HungStoreOccupiesNeitherJobsNorBacklogOfTheOthers) {
 }
 
 TEST_F(StoreIsolationTest, FailedStoreRecoversWhileAnotherHangs) {
+  set_faults("store-a", "store-b");
+  const std::vector<TestFile> files = submit_mixed_files(network_, 60);
+  network_.run_for(30s);
+  expect_delivery(files);
+  set_faults("store-a", "store-c");
+  EXPECT_TRUE(network_.deliver_file(network_.submit_file({"later", 100'000}), 20s));
+}
+
+TEST_F(StoreIsolationTest, SmallFilesResumeAfterAnOutageOfAllStoresAlthoughOneHangs) {
   set_faults(std::nullopt, "store");
   std::vector<TestFile> files;  // StalledStoreTest covers large files, because it simulates the duration of a write.
   for (std::uint64_t index = 0; index < 60; ++index)
