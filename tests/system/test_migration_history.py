@@ -84,3 +84,22 @@ def test_store_of_all_versions_releases_lists_and_delivers_each_file_once(backen
         assert sorted(taken_ids) == sorted(contents)
         assert site.list_ids("--cursor", "cursor") == sorted(file_id for file_id in contents if file_id[:3] == "v3-")
         assert not list(site.directory.glob(f"store*/{TENANT}/*"))
+
+
+@pytest.mark.parametrize("backend", ["directory", "s3"])
+def test_product_and_cursor_continue_across_the_batches_of_the_migration(backend):
+    """A batch has 2,000 files, and a bucket lists 1,000 names at a time."""
+    member_count = 2100
+    with create_site(COMMITS[-1], backend) as site:
+        for index in range(member_count):
+            (site.directory / "inputs" / str(index)).write_text(str(index))
+        options = "--wait", "--metadata=crossflow.product=orbit"
+        options += (f"--metadata=crossflow.product_file_count={member_count + 2}",)
+        command = "send", "--socket", site.source.socket_path, "--tenant", TENANT
+        site.run_command(*command, *options, *(site.directory / "inputs").iterdir())
+        assert len(site.deliver_files()) == len(site.list_ids("--cursor", "cursor")) == member_count
+        site.send_file("later", *options)
+        site.upgrade_nodes()
+        assert site.list_ids("--cursor", "cursor") == site.deliver_files() == ["later"]
+        site.send_file("new", *options)
+        assert site.deliver_files() == ["new", "orbit completed"]

@@ -103,7 +103,8 @@ def cut_power_at_each_call(system_call):
 
 def run_in_namespace(system_call):
     get_released_binary("a541ae8")
-    return subprocess.run(["unshare", "--mount", sys.executable, __file__, system_call], stderr=subprocess.PIPE, text=True)
+    command = "unshare", "--mount", sys.executable, __file__, system_call
+    return subprocess.run(command, stderr=subprocess.PIPE, text=True)
 
 
 @pytest.mark.parametrize("system_call", ["fsync", "fdatasync"])

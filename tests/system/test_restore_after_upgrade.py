@@ -43,7 +43,9 @@ def test_migration_by_root_leaves_the_store_and_the_catalog_to_the_user_of_the_n
         site.release_files("scene")
         site.stop_nodes()
         use_service_account(site.fleet)
+        site.command_prefix = ["sh", "-c", 'umask 077; exec "$@"', "sh"]
         site.migrate_stores()
+        assert site.fleet.get_catalog_path().stat().st_mode & 0o777 == 0o660
         paths = [*site.state_directory.rglob("*"), *site.directory.glob("catalog-*")]
         assert [path for path in paths if path.stat().st_uid != SERVICE_ID] == []
         site.upgrade_nodes()

@@ -49,7 +49,7 @@ Result<bool> has_catalog_store(BlobStore& store) {
   ASSIGN_OR_RETURN(const auto format, store.read_record(kFormatKey));
   if (!format || format == kCatalogStoreFormat) return format.has_value();
   return make_error(ErrorCode::UnsupportedFormat,
-                    "it is a {:?}; only the stores of an earlier version can be migrated, into an empty catalog",
+                    "it is a {:?}; an upgraded ground node migrates an earlier format, but only into an empty catalog",
                     format->substr(0, format->find('\n')));
 }
 

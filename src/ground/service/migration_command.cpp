@@ -18,6 +18,7 @@ namespace {
 Result<> switch_to_node_user(const std::string& state_directory) {
   struct stat status{};
   if (::geteuid() != 0 || ::stat(state_directory.c_str(), &status) != 0 || status.st_uid == 0) return {};
+  ::umask(0007);                                         // That of the packaged service.
   const passwd* const user = ::getpwuid(status.st_uid);  // NOLINT(concurrency-mt-unsafe): no other thread runs.
   const gid_t group_id = user != nullptr ? user->pw_gid : status.st_gid;
   if ((user != nullptr ? ::initgroups(user->pw_name, group_id) : ::setgroups(0, nullptr)) == 0 &&
