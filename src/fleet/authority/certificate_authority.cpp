@@ -99,10 +99,6 @@ std::string CertificateAuthority::get_key_suffix(const CertificateSubject& subje
   return is_ground_node ? state_->installation_keys.format_private_lines() : "";
 }
 
-bool CertificateAuthority::has_installation_key() const {
-  return state_->installation_keys.newest_public_key.has_value();
-}
-
 std::string CertificateAuthority::get_certificate_pem() const {
   return format_certificate_pem(*state_->certificate) + state_->installation_keys.format_public_line();
 }

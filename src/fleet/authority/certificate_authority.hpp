@@ -23,7 +23,6 @@ class CertificateAuthority {
 
   /// Returns the lines that follow the private key of `subject` in its file, if any (installation_key.hpp).
   [[nodiscard]] std::string get_key_suffix(const CertificateSubject& subject) const;
-  [[nodiscard]] bool has_installation_key() const;
   [[nodiscard]] std::string get_certificate_pem() const;
   [[nodiscard]] std::string get_private_key_pem() const;
 

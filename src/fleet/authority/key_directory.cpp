@@ -206,19 +206,22 @@ Result<> KeyDirectory::record_revocation(const NodeIdentity& identity, WallTime 
   return append_line(file, text, format_revocation(identity, now));
 }
 
-Result<bool> KeyDirectory::replace_installation_key() const {
-  if (!authority_.has_installation_key()) return false;
+Result<bool> KeyDirectory::replace_installation_key(const std::set<NodeId>& revoked_ids) const {
   const CredentialFiles authority_files = get_credential_files(directory_, kAuthorityName);
   std::vector<path> private_files{authority_files.private_key};
   ASSIGN_OR_RETURN(const std::vector<IssuedKey> issued, list_issued_keys(directory_));
+  bool is_key_exposed = false;
   for (const auto& [subject, is_revoked] : issued) {
-    if (is_revoked || authority_.get_key_suffix(subject).empty()) continue;
+    if (authority_.get_key_suffix(subject).empty()) continue;
+    is_key_exposed |= revoked_ids.contains(subject.identity.id);
+    if (is_revoked || revoked_ids.contains(subject.identity.id)) continue;
     // The files may have moved to their node, or belong to a later subject of that name.
     const CredentialFiles files = get_credential_files(directory_, subject.identity.name);
     const auto credentials = load_credentials(files);
     if (credentials && (*credentials)->get_identity().id == subject.identity.id)
       private_files.push_back(files.private_key);
   }
+  if (!is_key_exposed) return false;
   const InstallationKeys key = generate_installation_key();
   for (const path& file : private_files) {
     ASSIGN_OR_RETURN(const std::string text, read_private_key_file(file));

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <filesystem>
+#include <set>
 #include <string_view>
 #include <vector>
 
@@ -46,9 +47,9 @@ class KeyDirectory {
   [[nodiscard]] Result<std::unique_ptr<Credentials>> issue_revocation_signer() const;
   /// Appends to ca.crt, so that a node that is installed later knows the revocation before its first link.
   Result<> record_revocation(const NodeIdentity& identity, WallTime now) const;
-  /// Appends a new installation key to the CA's files and to the keys of the unrevoked ground nodes. Returns false for
-  /// a CA that has none. Open the directory again before issuing a key.
-  Result<bool> replace_installation_key() const;
+  /// If one of `revoked_ids` has the installation key, appends a new one to the CA's files and to the keys of the other
+  /// unrevoked ground nodes, and returns true. Open the directory again before issuing a key.
+  Result<bool> replace_installation_key(const std::set<NodeId>& revoked_ids) const;
 
  private:
   KeyDirectory(std::filesystem::path directory, CertificateAuthority authority, Durability durability);
