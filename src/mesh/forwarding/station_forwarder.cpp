@@ -55,9 +55,9 @@ void StationForwarder::reassign_batches() {
   }
 }
 
-void StationForwarder::set_detour_ports(PortIndex port, std::vector<PortIndex> detour_ports) {
+void StationForwarder::set_detour_port(PortIndex port, std::optional<PortIndex> detour_port) {
   detour_ports_.erase(port);
-  if (!detour_ports.empty()) detour_ports_.emplace(port, std::move(detour_ports));
+  if (detour_port) detour_ports_.emplace(port, *detour_port);
 }
 
 std::optional<StationForwarder::Selection> StationForwarder::select_queue(TimePoint now) {
@@ -73,17 +73,15 @@ std::optional<StationForwarder::Selection> StationForwarder::select_queue(TimePo
 }
 
 std::optional<StationForwarder::Selection> StationForwarder::select_detour(TimePoint now) {
-  for (const auto& [port, detour_ports] : detour_ports_) {
+  for (const auto& [port, detour_port] : detour_ports_) {
     if (queues_[port].empty()) continue;
     const RelayedBatch& first = queues_[port].front();
     if (!first.batch.header.is_express && now < first.arrival_time + kDetourDelay) {
       retry_time_ = get_earliest(retry_time_, first.arrival_time + kDetourDelay);
       continue;
     }
-    for (const PortIndex detour_port : detour_ports) {
-      if (const std::size_t count = poll_allowed_symbols(egress_, detour_port, now, retry_time_); count > 0)
-        return Selection{port, detour_port, count};
-    }
+    if (const std::size_t count = poll_allowed_symbols(egress_, detour_port, now, retry_time_); count > 0)
+      return Selection{port, detour_port, count};
   }
   return std::nullopt;
 }

@@ -19,8 +19,8 @@ class StationForwarder {
   void add_port();
   /// Calls no link, so a link's callback may call it.
   void enqueue_batch(RelayedBatch entry);
-  /// The batches that have waited long for `port` may take the links of `detour_ports`, whose nodes pass them on.
-  void set_detour_ports(PortIndex port, std::vector<PortIndex> detour_ports);
+  /// The batches that have waited long for `port` may take the link of `detour_port`, whose node passes them on.
+  void set_detour_port(PortIndex port, std::optional<PortIndex> detour_port);
   /// Call after the selector's set of ground nodes has changed. Calls no link.
   void reassign_batches();
   /// The ground nodes share one backhaul, so their links together are paced at `backhaul_rate`.
@@ -50,7 +50,7 @@ class StationForwarder {
   /// One per port, and a last one for the batches that wait for any ground node to answer.
   std::vector<RelayQueue> queues_;
   std::vector<std::uint64_t> sent_symbols_;  ///< By port.
-  std::map<PortIndex, std::vector<PortIndex>> detour_ports_;
+  std::map<PortIndex, PortIndex> detour_ports_;
   OptionalTime retry_time_;
   TimePoint paced_time_;
   ByteCount sent_bytes_ = 0;

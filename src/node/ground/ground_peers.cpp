@@ -50,7 +50,8 @@ void GroundPeers::handle_report(PortIndex port, const backhaul::GroundReport& re
 void GroundPeers::handle_report(PortIndex port, const backhaul::StationReport& report) {
   directory_.handle_report(port, report);
   stations_[port] = {{report.detected_terminals().begin(), report.detected_terminals().end()},
-                     {report.bypassed_nodes().begin(), report.bypassed_nodes().end()}};
+                     {report.bypassed_nodes().begin(), report.bypassed_nodes().end()},
+                     {report.delayed_nodes().begin(), report.delayed_nodes().end()}};
   update_demotions();
 }
 
@@ -61,13 +62,15 @@ void GroundPeers::update_demotions() {
     for (const NodeId node : station.bypassed_nodes) ++station_bypass_counts_[node];
   }
   demoted_nodes_.clear();
+  // A demotion makes the sources send all segments again that the node has not stored, which one blocked station of
+  // many does not justify.
+  const std::size_t quorum = std::min(stations_.size(), std::max<std::size_t>(2, stations_.size() / 4));
   for (const auto& [node, station_count] : station_bypass_counts_) {
     const auto confirms_bypass = [this, id = node](const auto& entry) {
       return entry.second.observations.bypassed_nodes.contains(id) ||
              (entry.second.id == id && selector_.is_slow(entry.first));
     };
-    if (station_count >= std::min<std::size_t>(2, stations_.size()) || std::ranges::any_of(peers_, confirms_bypass))
-      demoted_nodes_.insert(node);
+    if (station_count + (std::ranges::any_of(peers_, confirms_bypass) ? 1 : 0) >= quorum) demoted_nodes_.insert(node);
   }
   const bool is_demoted = demoted_nodes_.contains(ports_.get_identity().id);
   selector_.set_path_state(kOwnPort, is_demoted ? PathState::Demoted : PathState::Working);
@@ -141,14 +144,17 @@ void GroundPeers::report_state(GroundState state, TimePoint now) {
   directory_.write_records(peer_report);
   peer_report.set_is_leaving(state.is_leaving);
   peer_report.set_is_store_bound(state.is_store_bound);
+  peer_report.set_is_demoted(demoted_nodes_.contains(ports_.get_identity().id));
   backhaul::Message station_message = peer_message;
   peer_report.set_is_established(state.is_established);
   peer_report.set_store_state(static_cast<std::uint32_t>(state.store_state));
   peer_report.set_has_no_store(!state.has_usable_store);
-  peer_report.set_is_demoted(demoted_nodes_.contains(ports_.get_identity().id));
   std::set<TerminalId> terminals;
-  for (const auto& [port, station] : stations_)
+  std::map<NodeId, int> delayed_station_counts;
+  for (const auto& [port, station] : stations_) {
     terminals.insert(station.detected_terminals.begin(), station.detected_terminals.end());
+    for (const NodeId node : station.delayed_nodes) ++delayed_station_counts[node];
+  }
   peer_report.mutable_detected_terminals()->Add(terminals.begin(), terminals.end());
 
   backhaul::GroundReport& station_report = *station_message.mutable_ground_report();
@@ -156,7 +162,8 @@ void GroundPeers::report_state(GroundState state, TimePoint now) {
     state.has_usable_store |= peer.state.has_usable_store;
     station_report.add_peers(peer.id);
     if (selector_.is_slow(port)) peer_report.add_bypassed_nodes(peer.id);
-    if (!selector_.is_selectable(port) || !ports_.get_status(port).is_usable ||
+    // A delay that two stations see is at the node or its own access link, which a detour would load further.
+    if (!selector_.is_selectable(port) || !ports_.get_status(port).is_usable || delayed_station_counts[peer.id] > 1 ||
         get_queue_time(peer.queue, now) > kMaxDetourQueueTime)
       station_report.add_congested_peers(peer.id);
   }

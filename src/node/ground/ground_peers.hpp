@@ -27,8 +27,8 @@ struct GroundState {
 /// The owner of an address is the rendezvous winner among this node and its peers with the best StoreState. Only what
 /// has come from a station is passed on, so nothing circulates. While the nodes' views differ, the source repairs.
 ///
-/// A node that two stations bypass, or one station and a peer, or the only station, is *demoted*: it owns nothing, also
-/// in its own view, so the stations that still send to it do not split its streams.
+/// A node that a quarter of the stations bypass, and at least two unless there is only one, is *demoted*. The peers
+/// together count as one more station. It then owns nothing, also in its own view, so that its streams are not split.
 class GroundPeers {
  public:
   GroundPeers(const BackhaulSettings& settings, PortSet& ports);
@@ -64,6 +64,7 @@ class GroundPeers {
   struct Observations {
     std::set<TerminalId> detected_terminals;
     std::set<NodeId> bypassed_nodes;
+    std::set<NodeId> delayed_nodes;  ///< Only from a station.
   };
   struct Peer {
     NodeId id = 0;

@@ -66,7 +66,7 @@ void GroundWeights::update_weights(std::span<const Sample> samples, const std::s
     node.sample_time = now;
     node.expiry_time = now + kGroundWeightLifetime;
     node.delay = sample.delay;
-    node.is_store_bound = sample.is_store_bound;
+    node.is_delay_explained = sample.is_store_bound || sample.fills_uplink;
     if (sample.has_progress) node.progress_time = now;
   }
   for (const NodeId id : other_nodes) nodes_[id].expiry_time = now + kGroundWeightLifetime;
@@ -113,7 +113,8 @@ void GroundWeights::compare_delays(GroundNodeState& node, TimePoint now) const {
     return median && node.delay > kToleratedDelay + kOutlierRatio * *median;
   };
   node.has_long_delay = is_outlier(compute_median(std::move(delays)));
-  node.is_outrun = node.has_long_delay && !node.is_store_bound && is_outlier(compute_median(std::move(busy_delays)));
+  node.is_outrun =
+      node.has_long_delay && !node.is_delay_explained && is_outlier(compute_median(std::move(busy_delays)));
 }
 
 // A slow store is slow for every node, and a slow node is slow with most stores.

@@ -31,6 +31,7 @@ class GroundWeights {
     Duration delay{};             ///< From a batch's arrival at the station until the node returns its credit.
     bool has_progress = false;    ///< It has returned credit since the previous sample.
     bool is_store_bound = false;  ///< It has stated that it withholds credit for a store, which explains any delay.
+    bool fills_uplink = false;    ///< It takes most of the station's capacity, which explains any delay too.
   };
 
   void set_write_load(NodeId node, WriteLoad load, TimePoint now);
@@ -62,7 +63,7 @@ class GroundWeights {
     TimePoint write_load_time;
     bool has_long_delay = false;
     bool is_outrun = false;
-    bool is_store_bound = false;
+    bool is_delay_explained = false;
     bool has_slow_writes = false;
     double slow_backlog_seconds = 0;
     /// Decaying sums of the time with any verdict, and with one that a busy node has confirmed.

@@ -68,18 +68,25 @@ void StationNode::update_weights(TimePoint now) {
   next_weight_update_time_ = now + kInterval;
   std::vector<GroundWeights::Sample> samples;
   std::set<NodeId> indirect_nodes;
+  const Rate capacity = get_backhaul_capacity();
   for (auto& [port, backhaul] : backhauls_) {
     const LinkStatus& status = get_ports().get_status(port);
     const std::uint64_t sent_symbols = forwarder_.get_sent_symbols(port);
     const std::uint64_t released_symbols = sent_symbols - status.outstanding_symbols;
     backhaul.delay =
         backhaul.delay_meter.measure_delay(sent_symbols + forwarder_.get_queued_symbols(port), released_symbols, now);
-    const bool has_progress = std::exchange(backhaul.released_symbols, released_symbols) < released_symbols;
+    const std::uint64_t new_count =
+        subtract_saturating(released_symbols, std::exchange(backhaul.released_symbols, released_symbols));
+    const bool has_progress = new_count > 0;
+    if (has_progress) backhaul.progress_time = now;
+    backhaul.release_rate += (static_cast<double>(new_count) / to_seconds(kInterval) - backhaul.release_rate) / 4;
     for (const auto& [peer, takes_detours] : backhaul.peers) indirect_nodes.insert(peer);
+    const bool fills_uplink = 2 * backhaul.release_rate * static_cast<double>(symbol_format_.get_symbol_bytes()) >
+                              capacity.to_bytes_per_second();
     // A distant node is not slow, although a lost packet needs a second round trip.
     if (selector_.is_selectable(port) && !backhaul.is_leaving)
-      samples.push_back(
-          {*status.peer, std::max(0ns, backhaul.delay - 2 * status.round_trip), has_progress, backhaul.is_store_bound});
+      samples.push_back({*status.peer, std::max(0ns, backhaul.delay - 2 * status.round_trip), has_progress,
+                         backhaul.is_store_bound, fills_uplink});
   }
   weights_.update_weights(samples, indirect_nodes, now);
   update_path_sum(now);
@@ -91,7 +98,8 @@ void StationNode::update_weights(TimePoint now) {
                           ((withholds_credit || status.has_own_queue) && weights_.has_long_delay(status.peer->id));
     // A detour crosses the ground's network twice, and gains nothing if the node itself is slow.
     const bool has_slow_path = weights_.has_long_delay(status.peer->id) && !withholds_credit;
-    forwarder_.set_detour_ports(port, has_slow_path ? list_detour_ports(status.peer->id) : std::vector<PortIndex>());
+    forwarder_.set_detour_port(port, has_slow_path ? select_detour_port(status.peer->id) : std::nullopt);
+    if (weights_.has_long_delay(status.peer->id)) reporter_.record_long_delay(port, now);
   }
 }
 
@@ -104,15 +112,16 @@ void StationNode::update_path_sum(TimePoint now) {
     get_controller().handle_input_change(now);
 }
 
-std::vector<PortIndex> StationNode::list_detour_ports(NodeId owner) const {
-  std::vector<PortIndex> ports;
+// Rendezvous hashing spreads the fleet's detours. One port suffices, and more would evade the congestion control.
+std::optional<PortIndex> StationNode::select_detour_port(NodeId owner) const {
+  GroundSelector candidates;
   for (const auto& [port, backhaul] : backhauls_) {
+    const NodeId node = get_ports().get_status(port).peer->id;
     const auto peer = backhaul.peers.find(owner);
-    if (peer != backhaul.peers.end() && peer->second && selector_.is_selectable(port) &&
-        !weights_.has_long_delay(get_ports().get_status(port).peer->id))
-      ports.push_back(port);
+    if (peer != backhaul.peers.end() && peer->second && selector_.is_selectable(port) && !weights_.has_long_delay(node))
+      candidates.add_ground_node(port, node);
   }
-  return ports;
+  return candidates.select_port({owner ^ get_id()});
 }
 
 void StationNode::send_weights(const ReturnRoute& route, TimePoint now) {
@@ -134,8 +143,11 @@ void StationNode::send_weights(const ReturnRoute& route, TimePoint now) {
 
 // Steering moves no stream that has started, and older satellites do not steer. As a last resort, the station treats a
 // slow node as failed, although the segments that it has not stored must then be sent again.
-bool StationNode::needs_bypass(PortIndex port, const Backhaul& backhaul) const {
-  constexpr Duration kMaxDelay = 4s;
+bool StationNode::needs_bypass(PortIndex port, const Backhaul& backhaul, TimePoint now) const {
+  constexpr Duration kMaxStallDuration = 4s;
+  constexpr Duration kMaxDrainDuration = 2s;
+  // Outlasts most congestion, which steering relieves at no cost.
+  constexpr Duration kMaxDelay = 20s;
   const NodeId node = get_ports().get_status(port).peer->id;
   if (weights_.has_slow_backlog(node)) return true;
   if (!backhaul.is_lagging) return false;
@@ -144,14 +156,29 @@ bool StationNode::needs_bypass(PortIndex port, const Backhaul& backhaul) const {
   // The symbols in flight occupy the buffer too, and the other links stop when its send memory is used up.
   const std::size_t held_symbols =
       forwarder_.get_queued_symbols(port) + get_ports().get_status(port).unconfirmed_symbols;
-  return backhaul.delay > kMaxDelay || held_symbols > relay_buffer_symbols_ / 2;
+  const bool drains_soon = static_cast<double>(held_symbols) < backhaul.release_rate * to_seconds(kMaxDrainDuration);
+  if (held_symbols > relay_buffer_symbols_ / 2 && !drains_soon) return true;
+  const bool is_blocking =
+      now > backhaul.progress_time + kMaxStallDuration || (held_symbols > relay_buffer_symbols_ / 4 && !drains_soon);
+  return backhaul.delay > (is_blocking ? kMaxStallDuration : kMaxDelay);
+}
+
+// Each bypass adds its node's load and repairs to the other nodes, so under a general overload it would cause the next.
+bool StationNode::may_bypass_another_node() const {
+  const std::ptrdiff_t max_count = std::max<std::ptrdiff_t>(2, std::ssize(backhauls_) / 16);
+  const auto is_avoided = [this](const auto& entry) {
+    return entry.second.is_demoted || selector_.is_slow(entry.first);
+  };
+  return std::ranges::count_if(backhauls_, is_avoided) < max_count;
 }
 
 void StationNode::update_path_states(TimePoint now) {
   for (auto& [port, backhaul] : backhauls_) {
     BypassTimer& bypass = bypass_timers_[get_ports().get_status(port).peer->id];
-    if (needs_bypass(port, backhaul)) bypass.start_bypass(now);
-    const PathState state = bypass.get_path_state(get_ports().get_status(port).is_mtu_black_hole, now);
+    if (needs_bypass(port, backhaul, now) && may_bypass_another_node()) bypass.start_bypass(now);
+    // A demoted node would only pass its batches on, through the link or the host that is slow.
+    const PathState state = std::max(bypass.get_path_state(get_ports().get_status(port).is_mtu_black_hole, now),
+                                     backhaul.is_demoted ? PathState::Demoted : PathState::Working);
     if (!selector_.set_path_state(port, state)) continue;
     // They would occupy the send memory of all links until the node has read them.
     if (!selector_.is_selectable(port)) get_ports().get_link(port).withdraw_handoffs(now);
@@ -191,6 +218,7 @@ bool StationNode::handle_backhaul_message(PortIndex port, ByteView message, Time
     if (!report.peer_address().empty()) reporter_.set_peer_address(port, report.peer_address());
     backhaul.is_leaving = report.is_leaving();
     backhaul.is_store_bound = report.is_store_bound();
+    backhaul.is_demoted = report.is_demoted();
     backhaul.peers.clear();
     for (const NodeId peer : report.congested_peers()) backhaul.peers.emplace(peer, false);
     for (const NodeId peer : report.peers()) backhaul.peers.emplace(peer, true);

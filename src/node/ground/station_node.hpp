@@ -28,11 +28,14 @@ class StationNode final : public MeshNode {
     DelayMeter delay_meter;
     Duration delay{};
     std::uint64_t released_symbols = 0;
+    double release_rate = 0;  ///< A moving average, in symbols per second.
+    TimePoint progress_time;  ///< When released_symbols last grew.
     bool is_lagging = false;  ///< The ground node or its path holds up its queue, and not the station's uplink.
     // From the ground node's report.
     bool has_no_store = false;
     bool is_leaving = false;
     bool is_store_bound = false;
+    bool is_demoted = false;
     std::map<NodeId, bool> peers;  ///< True if it takes detours for that peer.
   };
 
@@ -50,9 +53,10 @@ class StationNode final : public MeshNode {
   [[nodiscard]] PathSumEstimator::Paths measure_paths() const;
   [[nodiscard]] Rate get_backhaul_capacity() const { return path_sum_.get_capacity(measure_paths()); }
   [[nodiscard]] bool has_no_store() const override;
-  [[nodiscard]] bool needs_bypass(PortIndex port, const Backhaul& backhaul) const;
+  [[nodiscard]] bool needs_bypass(PortIndex port, const Backhaul& backhaul, TimePoint now) const;
+  [[nodiscard]] bool may_bypass_another_node() const;
   void update_path_states(TimePoint now);
-  [[nodiscard]] std::vector<PortIndex> list_detour_ports(NodeId owner) const;
+  [[nodiscard]] std::optional<PortIndex> select_detour_port(NodeId owner) const;
   void update_path_sum(TimePoint now);
   void update_weights(TimePoint now);
   void send_weights(const ReturnRoute& route, TimePoint now);

@@ -9,6 +9,8 @@ namespace crossflow {
 
 void StationReporter::poll(TimePoint now) {
   constexpr Duration kMinReportInterval = 100ms;
+  // Stations carry a node's streams in turns, so their observations must overlap to show a common cause.
+  constexpr Duration kLongDelayLifetime = 10s;
   if (now < next_report_time_) return;
   next_report_time_ = now + kMinReportInterval;
 
@@ -20,6 +22,9 @@ void StationReporter::poll(TimePoint now) {
     const LinkStatus& status = ports_.get_status(port);
     if (selector_.is_selectable(port) && !status.is_silent) ++selected_count;
     if (selector_.is_slow(port)) report.add_bypassed_nodes(status.peer->id);
+  }
+  for (const auto& [port, time] : long_delay_times_) {
+    if (now < time + kLongDelayLifetime) report.add_delayed_nodes(ports_.get_status(port).peer->id);
   }
   for (const auto& [port, address] : peer_addresses_) {
     backhaul::GroundRecord& record = *report.add_peer_addresses();

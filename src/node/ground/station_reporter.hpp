@@ -20,8 +20,11 @@ class StationReporter {
   void handle_session_change(PortIndex port) {
     sent_reports_[port].clear();
     peer_addresses_.erase(port);
+    long_delay_times_.erase(port);
   }
   void set_peer_address(PortIndex port, std::string address) { peer_addresses_[port] = std::move(address); }
+  /// The ground node of `port` has a long delay at `now`.
+  void record_long_delay(PortIndex port, TimePoint now) { long_delay_times_[port] = now; }
   /// Makes the next poll() report without a delay.
   void request_report() { next_report_time_ = TimePoint::min(); }
   /// Sends the report to each ground node that lacks it. Needs no timer, because keepalives poll the node.
@@ -36,6 +39,7 @@ class StationReporter {
   const GroundSelector& selector_;
   std::vector<Bytes> sent_reports_;  ///< By port.
   std::map<PortIndex, std::string> peer_addresses_;
+  std::map<PortIndex, TimePoint> long_delay_times_;  ///< The latest of each port.
   std::size_t ground_node_count_ = 1;
   TimePoint next_report_time_;
 };

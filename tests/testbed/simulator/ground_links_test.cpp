@@ -84,6 +84,63 @@ TEST(GroundLinksTest, DetourDeliversFilesBeforeTheStationWouldBypassTheirPath) {
   EXPECT_LT(get_last_receipt_s(record), 3);
 }
 
+TEST(GroundLinksTest, NodeThatIsSlowForSeveralStationsGetsNoDetours) {
+  TestScenario scenario(1, 3, 4);
+  scenario.relay_buffer_bytes = 64 << 20;
+  for (const std::size_t index : {0, 1, 2}) scenario.add_link(0, scenario.get_station(index), {20_mbps, 5ms});
+  for (int index = 0; index < 12; ++index) scenario.add_file(0, 4'000'000, 0, fmt::format("t{}", index));
+  scenario.slow_faults = {{1, 3, /*is_store=*/false, scenario.get_ground_node(0), {.receive_rate = 2_mbps}}};
+  const RunRecord record = Simulation(scenario, make_setup(scenario)).finish_run();
+  ASSERT_TRUE(has_kept_promises(record));
+  EXPECT_LT(get_forwarded_fraction(record), 0.005);
+  EXPECT_EQ(list_statistics(record, 0).at(0).sender.repair_symbols, 0U);
+}
+
+TEST(GroundLinksTest, DetoursOfManyStationsUseDifferentNodes) {
+  constexpr std::size_t kStationCount = 6;
+  TestScenario scenario(kStationCount, kStationCount, 8);
+  scenario.relay_buffer_bytes = 64 << 20;
+  for (NodeIndex index = 0; index < kStationCount; ++index) {
+    scenario.add_link(index, scenario.get_station(index), {20_mbps, 5ms});
+    scenario.backhaul_rules.push_back(
+        {.end_a = fmt::format("station-{}", index), .end_b = fmt::format("ground-{}", index + 2), .rate = 0.2_mbps});
+    for (int file = 0; file < 24; ++file) scenario.add_file(index, 300'000, 0, fmt::format("t{}", file));
+  }
+  const RunRecord record = Simulation(scenario, make_setup(scenario)).finish_run();
+  ASSERT_TRUE(has_kept_promises(record));
+  std::uint64_t total_count = 0;
+  std::uint64_t max_count = 0;
+  for (const NodeIndex node : scenario.list_nodes(Role::Ground)) {
+    total_count += list_statistics(record, node).at(0).redirected_symbols;
+    max_count = std::max(max_count, list_statistics(record, node).at(0).redirected_symbols);
+  }
+  EXPECT_LT(3 * max_count, 2 * total_count);
+}
+
+/// Stations 0 and 1 bypass ground node 0 while station 2 gets small files. Returns that node's statistics.
+NodeStatistics simulate_two_bypasses(std::size_t station_count) {
+  TestScenario scenario(2, station_count, 3);
+  scenario.relay_buffer_bytes = 2 << 20;
+  for (const std::size_t index : {0, 1, 2}) scenario.add_link(index / 2, scenario.get_station(index), {20_mbps, 5ms});
+  for (int index = 0; index < 40; ++index) scenario.add_file(1, 400'000, /*start_s=*/4 + 0.2 * index);
+  for (const char* const station : {"station-0", "station-1"})
+    scenario.backhaul_rules.push_back({.end_a = station, .end_b = "ground-0", .rate = 0.2_mbps});
+  for (int index = 0; index < 12; ++index) scenario.add_file(0, 6'000'000, 0, fmt::format("t{}", index));
+  const RunRecord record = Simulation(scenario, make_setup(scenario)).finish_run();
+  EXPECT_TRUE(has_kept_promises(record));
+  return list_statistics(record, scenario.get_ground_node(0)).at(0);
+}
+
+TEST(GroundLinksTest, StationSendsNothingThroughANodeThatOtherStationsHaveDemoted) {
+  const NodeStatistics node = simulate_two_bypasses(/*station_count=*/3);
+  EXPECT_LT(node.redirected_symbols, 500U);
+  EXPECT_LT(node.receiver.received_symbols, 12000U);
+}
+
+TEST(GroundLinksTest, TwoStationsOfManyDemoteNoNode) {
+  EXPECT_GT(simulate_two_bypasses(/*station_count=*/16).receiver.received_symbols, 20000U);
+}
+
 TEST(GroundLinksTest, FilesAreDeliveredAlthoughTheLinkBetweenTheRegionsIsSlow) {
   TestScenario scenario = make_two_regions(1, 2);
   scenario.add_link(0, scenario.get_station(0));

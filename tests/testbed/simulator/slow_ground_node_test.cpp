@@ -200,6 +200,20 @@ TEST(SlowGroundNodeTest, StationsThatBypassANodeAtDifferentTimesCauseFewRepairs)
   EXPECT_LT(repair_count, 6000U);
 }
 
+TEST(SlowGroundNodeTest, CongestionThatLeavesTheBufferFreeCausesNoBypass) {
+  TestScenario scenario(1, 1, 4);
+  scenario.add_link(0, scenario.get_station(0), {40_mbps, 5ms});
+  for (int index = 0; index < 12; ++index) scenario.add_file(0, 8'000'000, 0, fmt::format("t{}", index));
+  scenario.relay_buffer_bytes = 128 << 20;
+  scenario.slow_faults = {{2, 8, /*is_store=*/false, scenario.get_ground_node(0), {.receive_rate = 1_mbps}}};
+  SimulationSetup setup = make_setup(scenario);
+  setup.hosts[0].node.express_file_bytes = 0;
+  const RunRecord record = Simulation(scenario, std::move(setup)).finish_run();
+  ASSERT_TRUE(has_kept_promises(record));
+  // Only the source's timeouts cause repairs.
+  EXPECT_LT(list_statistics(record, 0).back().sender.repair_symbols, 1500U);
+}
+
 TEST(SlowGroundNodeTest, SegmentsLeaveTheBacklogOfANodeWithSlowWrites) {
   TestScenario scenario = make_slow_store_scenario(5ms, 1000_mbps);
   scenario.slow_faults = {{0, 1000, /*is_store=*/false, scenario.get_ground_node(0), {.write_rate = 8_mbps}}};
