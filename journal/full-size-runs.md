@@ -58,57 +58,39 @@ The clusters differ, and no run has the store queues without the catalog, so the
 2. Before those runs, replace hosts whose hypervisor takes over a third of their time, or report them as above.
 3. End a run when its last file is verified, which saves a quarter of the cost.
 
-## Run 3: a541ae8
+## Congestion at the ground hosts
 
-| Where the time goes | full_size |
-| --- | --- |
-| Files with a receipt | 3272 of 3272 (307 GB) |
-| Efficiency | 0.799 |
-| Worst share ratio | 0.616 |
-| Decoded; released | 14.6 Gbit/s; 12.3 Gbit/s |
-| Small file, from submission to receipt: median; p99, s | 0.80; 29.30 |
-| Last receipt, s | 199.8 |
-| Limit: all stations receive at their capacity, net of loss, s | 134.4 |
-| Downlinks busy until second 171 | 80.7% |
-| Ground nodes waiting for a store until second 171 | 49.4% |
-| Backhaul packets lost | 12.1% |
-| Packets that the real network lost | 2.5% |
-| Hops of a packet | 5.3 |
+Encryption, links between ground nodes and the log export followed run 5. These runs have seed 52817, whose simulated last receipt is at 147 s. None meets all four targets.
+Cluster D was slower than C, and had no run of the unchanged code, so **only runs on one cluster compare.** "Taken" is the mean for the satellites' hosts, and for the ground's.
 
-| Of the 253 satellites with files, the last file was | Half, s | 90% | Last |
-| --- | --- | --- | --- |
-| Accepted | 73.9 | 96.9 | 101.8 |
-| Decoded | 108.4 | 167.0 | 195.7 |
-| Acknowledged | 114.2 | 170.7 | 199.8 |
+| Run | Cluster | Code | Efficiency | Worst share | Small p99, s | Last receipt over the simulator's | Repaired; redirected, million symbols | Taken, % |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 6 | C | 7d1fef7 | 0.911 | 0.724 | 2.6 | 1.13 | 3.1; 14.7 | 4; 6 |
+| 7 | C | The same without links between ground nodes | 0.921 | 0.783 | 2.9 | 1.11 | 1.3; 0 | 4; 5 |
+| 8 | D | Changes 1 to 3, and striping from 64 MB | 0.898 | 0.820 | 5.5 | Over 1.42, with one file open | 40.1; 2.4 | 7; 8 |
+| 9 | D | Changes 1 to 4, and warm stores | 0.845 | 0.699 | 16.5 | 1.33 | 33.0; 2.1 | 6; 9 |
+| 10 | D | Changes 1 to 5, and warm stores | 0.892 | 0.813 | 3.5 | 1.17 | 0.5; 0.7 | 9; 8 |
 
-| Median; p99, s | Up to 10 MB | Up to 1 GB | Larger |
-| --- | --- | --- | --- |
-| Submission to acceptance | 0.01; 0.09 | 0.00; 1.00 | 4.28; 21.19 |
-| Submission to the first decoded byte | 0.09; 0.37 | 10.81; 146.44 | 6.10; 119.21 |
-| First to last byte | 0.10; 5.44 | 5.21; 121.61 | 37.74; 135.11 |
-| Last byte to the receipt | 0.55; 25.74 | 0.81; 23.52 | 4.78; 52.41 |
-| Submission to the receipt | 0.80; 29.30 | 31.12; 155.93 | 69.39; 172.03 |
+A ground host receives its node's streams and its store's uploads through one tunnel, which loses 3 to 6% of the packets. Some hosts are therefore always congested, and the remedies for one slow node amplified that.
 
-| Percent of the cores until second 172: mean (highest, on host) | Hosts without ground nodes | Hosts with them | CPU s for each decoded GB |
-| --- | --- | --- | --- |
-| (disk busy) | 2.8 (9.1, 87) | 5.0 (10.3, 31) |  |
-| ground |  | 10.7 (15.3, 26) | 7.90 |
-| idle | 71.5 (98.8, 127) | 37.8 (55.2, 12) |  |
-| idle, waiting for a disk | 0.3 (1.1, 65) | 0.4 (0.8, 8) |  |
-| launcher | 1.4 (3.8, 86) | 0.7 (0.9, 26) | 3.60 |
-| minio |  | 22.1 (29.3, 31) | 16.26 |
-| other programs and interrupts | 10.2 (19.3, 110) | 22.4 (30.2, 18) | 39.03 |
-| satellite | 8.1 (25.8, 87) |  | 18.05 |
-| station | 1.3 (6.9, 110) |  | 2.83 |
-| taken by the hypervisor | 7.2 (46.7, 42) | 6.1 (30.1, 8) | 20.62 |
+| Change | Cause | Its own gain |
+| --- | --- | --- |
+| 1. A station hashes each detour to one node, and gets none for a node that two stations find delayed | Every station tried its ports in order, so ground-0 to ground-8 carried the detours, and got 384 of run 6's 512 faults | The bias is gone. A simulated slow receiver: 11% of all symbols forwarded before, under 0.5% now |
+| 2. Stations avoid a demoted node | It received its streams only to pass them on | Simulated: 2,280 forwarded symbols before, none now |
+| 3. A node that finds an exported log current skips up to 31 passes | All 32 nodes read each tenant's log from the first store after each release | That store's CPU time is 1.3 times the mean in run 10, against 1.5 in run 6. One sample each |
+| 4. A delay causes a bypass after 20 s, unless the node stalls or holds a quarter of the buffer. A node that fills the uplink is not slow | Most bypasses in run 8 came at 4 s, with a tenth of the buffer in use | Simulated congestion of 8 s: 9,206 repairs before, 852 now. No gain in run 9, where the limit of half the buffer fired instead |
+| 5. A demotion needs a quarter of the stations, and a station bypasses at most two nodes, or one in 16 | One station and a peer demoted a node. The sources then sent its backlog again, and the station's queue filled half of the buffer for the next node at once. Over ten nodes were demoted together | Run 9 to run 10: the collapse is gone, with 17 bypasses and no demotion. The two rules were not measured apart |
 
-| The last files | Satellite | Size | Submitted, s | First byte | Last byte | Receipt |
-| --- | --- | --- | --- | --- | --- | --- |
-| row-858 | sat-0241 | 4.73 GB | 65.9 | 143.0 | 195.7 | 199.8 |
-| row-1195 | sat-0359 | 448 MB | 92.0 | 160.6 | 169.2 | 190.1 |
-| row-1029 | sat-0556 | 2.99 GB | 78.1 | 153.6 | 185.7 | 186.5 |
-| row-895 | sat-0525 | 2.54 GB | 69.5 | 163.1 | 181.7 | 182.8 |
-| row-318 | sat-0383 | 493 MB | 24.3 | 149.5 | 171.8 | 180.2 |
+**Wrong guesses.** Striping files from 64 MB should have removed the hot spots. Run 8 collapsed all the same, and a store that is slow for all nodes caused repairs in a test, so it was dropped; it is untried with change 5.
+I also expected fewer detours to be enough, but they may have hidden the collapse in run 6. *Warm stores* sent small files to stores with an open session, because opening one took up to 2.3 s.
+The slowest small files then waited for their writes instead, and a bucket beside a directory got none of 100 files, so that was dropped too.
+
+**Next.**
+
+1. The tail of run 6 was repair: the bulk ended at second 152, and the last files then got bursts 7 to 14 s later, which fits the source's congestion margin of up to 12 s. That margin could end with the flow's backlog.
+2. A small file's write to a congested host takes seconds, and is repeated elsewhere only after 3 s. Repeat it after about 1 s, or let the catalog name the stores without uploads.
+3. Run 10 still raised the fault `ground node` about 200 times. A bypass has no counter or log entry, and its limit of two nodes has no test.
+4. PostgreSQL took 0.7 cores before the log export too. The ground thread's time in `std::_Rb_tree_increment`, under 1% of a host, was not traced.
 
 ## Run 4: no fault
 
@@ -162,117 +144,3 @@ The clusters differ, and no run has the store queues without the catalog, so the
 | row-318 | sat-0383 | 493 MB | 24.3 | 122.8 | 148.2 | 148.5 |
 | row-536 | sat-0413 | 428 MB | 41.8 | 137.2 | 146.8 | 147.3 |
 | row-633 | sat-0295 | 484 MB | 48.3 | 123.1 | 145.9 | 147.2 |
-
-## Run 5: with faults
-
-| Where the time goes | full_size |
-| --- | --- |
-| Files with a receipt | 3272 of 3272 (307 GB) |
-| Efficiency | 0.930 |
-| Worst share ratio | 0.801 |
-| Decoded; released | 16.9 Gbit/s; 14.7 Gbit/s |
-| Small file, from submission to receipt: median; p99, s | 0.39; 1.87 |
-| Last receipt, s | 160.5 |
-| Limit: all stations receive at their capacity, net of loss, s | 134.9 |
-| Downlinks busy until second 144 | 96.9% |
-| Ground nodes waiting for a store until second 144 | 10.9% |
-| Backhaul packets lost | 8.0% |
-| Packets that the real network lost | 1.6% |
-| Hops of a packet | 5.6 |
-
-| Of the 253 satellites with files, the last file was | Half, s | 90% | Last |
-| --- | --- | --- | --- |
-| Accepted | 74.1 | 97.1 | 104.6 |
-| Decoded | 96.2 | 142.9 | 158.4 |
-| Acknowledged | 97.2 | 144.4 | 160.5 |
-
-| Median; p99, s | Up to 10 MB | Up to 1 GB | Larger |
-| --- | --- | --- | --- |
-| Submission to acceptance | 0.01; 0.11 | 0.00; 1.22 | 4.95; 19.56 |
-| Submission to the first decoded byte | 0.06; 0.21 | 10.26; 123.73 | 1.20; 81.50 |
-| First to last byte | 0.06; 0.66 | 3.53; 98.48 | 28.67; 120.22 |
-| Last byte to the receipt | 0.25; 1.42 | 0.55; 3.31 | 1.12; 20.52 |
-| Submission to the receipt | 0.39; 1.87 | 24.80; 128.96 | 42.82; 133.26 |
-
-| Percent of the cores until second 146: mean (highest, on host) | Hosts without ground nodes | Hosts with them | CPU s for each decoded GB |
-| --- | --- | --- | --- |
-| (disk busy) | 2.9 (15.4, 72) | 4.6 (8.1, 26) |  |
-| ground |  | 10.9 (15.4, 26) | 6.56 |
-| idle | 68.6 (89.9, 126) | 39.3 (59.5, 6) |  |
-| idle, waiting for a disk | 0.3 (1.0, 127) | 0.4 (0.5, 8) |  |
-| launcher | 1.5 (5.1, 65) | 0.7 (1.1, 26) | 3.23 |
-| minio |  | 16.4 (22.4, 23) | 9.86 |
-| other programs and interrupts | 7.3 (17.8, 101) | 26.0 (82.1, 0) | 28.96 |
-| postgres | 0.1 (13.1, 127) |  | 0.25 |
-| satellite | 12.8 (36.7, 101) |  | 23.32 |
-| station | 2.0 (9.5, 110) |  | 3.60 |
-| taken by the hypervisor | 7.3 (45.8, 61) | 6.3 (21.6, 22) | 17.12 |
-
-| The last files | Satellite | Size | Submitted, s | First byte | Last byte | Receipt |
-| --- | --- | --- | --- | --- | --- | --- |
-| row-355 | sat-0236 | 343 MB | 27.3 | 30.6 | 158.4 | 160.5 |
-| row-555 | sat-0325 | 475 MB | 43.0 | 140.1 | 152.7 | 153.1 |
-| row-1266 | sat-0296 | 411 MB | 99.2 | 141.2 | 149.0 | 149.5 |
-| row-1240 | sat-0384 | 472 MB | 96.3 | 124.7 | 147.4 | 149.1 |
-| row-633 | sat-0295 | 484 MB | 48.3 | 124.0 | 148.2 | 148.7 |
-
-## Run 1: before the last two changes
-
-| Where the time goes | full_size |
-| --- | --- |
-| Files with a receipt | 3272 of 3272 (320 GB) |
-| Efficiency | 0.908 |
-| Worst share ratio | 0.690 |
-| Decoded; released | 16.8 Gbit/s; 13.3 Gbit/s |
-| Small file, from submission to receipt: median; p99, s | 0.64; 2.73 |
-| Last receipt, s | 178.8 |
-| Limit: all stations receive at their capacity, net of loss, s | 138.7 |
-| Downlinks busy until second 153 | 95.6% |
-| Ground nodes waiting for a store until second 153 | 33.7% |
-| Backhaul packets lost | 4.5% |
-| Packets that the real network lost | 1.6% |
-| Hops of a packet | 7.5 |
-
-| Of the 270 satellites with files, the last file was | Half, s | 90% | Last |
-| --- | --- | --- | --- |
-| Accepted | 79.2 | 98.2 | 104.7 |
-| Decoded | 94.7 | 150.2 | 161.9 |
-| Acknowledged | 97.5 | 153.3 | 178.8 |
-
-| Median; p99, s | Up to 10 MB | Up to 1 GB | Larger |
-| --- | --- | --- | --- |
-| Submission to acceptance | 0.01; 0.15 | 0.00; 1.92 | 5.16; 19.10 |
-| Submission to the first decoded byte | 0.10; 0.36 | 10.06; 131.47 | 1.89; 117.28 |
-| First to last byte | 0.10; 0.93 | 4.27; 101.62 | 35.53; 124.74 |
-| Last byte to the receipt | 0.40; 1.69 | 0.86; 6.64 | 3.01; 60.49 |
-| Submission to the receipt | 0.64; 2.73 | 23.54; 138.45 | 51.75; 157.81 |
-
-| Percent of the cores until second 154: mean (highest, on host) | Hosts without ground nodes | Hosts with them | CPU s for each decoded GB |
-| --- | --- | --- | --- |
-| (disk busy) | 3.8 (14.2, 127) | 7.3 (52.1, 18) |  |
-| ground |  | 10.7 (13.4, 9) | 6.52 |
-| idle | 57.6 (87.3, 124) | 33.0 (51.8, 27) |  |
-| idle, waiting for a disk | 0.4 (1.5, 127) | 1.0 (19.5, 18) |  |
-| launcher | 1.7 (4.3, 68) | 0.8 (1.0, 2) | 3.56 |
-| minio |  | 17.4 (21.3, 19) | 10.54 |
-| other programs and interrupts | 12.0 (21.6, 52) | 23.7 (31.9, 9) | 36.48 |
-| postgres | 0.2 (17.7, 127) |  | 0.34 |
-| satellite | 12.1 (31.0, 118) |  | 22.20 |
-| station | 1.7 (9.1, 107) |  | 3.04 |
-| taken by the hypervisor | 14.5 (52.2, 125) | 13.4 (38.4, 29) | 34.80 |
-
-| The last files | Satellite | Size | Submitted, s | First byte | Last byte | Receipt |
-| --- | --- | --- | --- | --- | --- | --- |
-| row-1170 | sat-0563 | 2.17 GB | 90.9 | 91.5 | 118.3 | 178.8 |
-| row-949 | sat-0080 | 216 MB | 74.6 | 75.9 | 80.5 | 178.0 |
-| row-851 | sat-0199 | 322 MB | 67.7 | 70.6 | 89.7 | 177.2 |
-| row-1520 | sat-0533 | 40.0 MB | 0.0 | 3.1 | 99.8 | 173.9 |
-| row-1044 | sat-0201 | 252 MB | 81.3 | 81.7 | 84.1 | 171.7 |
-
-## The questions after the catalog became the default
-
-End-to-end encryption, packets in runs, links between ground nodes and the order across satellites have all changed the path since run 5.
-
-1. Do default settings reach the four targets on new seeds, with and without faults?
-2. What does a hop cost with short handoffs and real wake-ups, and what does encryption add at both ends?
-3. Is the backhauls' loss the real network's?
