@@ -15,6 +15,7 @@
 #include "satellite/watch/checksum_format.hpp"
 #include "tests/fuzz/targets/fuzz_host.hpp"
 #include "tests/fuzz/targets/fuzz_target.hpp"
+#include "tests/support/storage_support.hpp"
 
 namespace crossflow {
 namespace {
@@ -47,7 +48,9 @@ std::string exchange_bytes(std::string_view input, const HttpRouter& router, Tas
 bool run_http_requests(std::string_view input) {
   TimePoint now;
   FuzzHost host(0, Role::Satellite);
-  const NodeEnvironment environment = host.make_environment();
+  const TemporaryDirectory directory;  // The server's thread writes too, and a simulated disk belongs to one thread.
+  const NodeEnvironment environment{host.credentials, host.executor, get_posix_file_system(),
+                                    directory.get_path() + "/state", host.random()};
   const auto node = require_value(SatelliteNode::open(host.settings, environment, now));
   TaskQueue tasks;
   UploadJournal uploads(environment.file_system, environment.state_directory, environment.executor);
