@@ -78,6 +78,8 @@ Result<std::vector<std::size_t>> Recovery::adopt_stores(std::optional<std::size_
       return make_error(ErrorCode::Conflict, "store {} needs an adoption too, so omit the index", location);
     adopted.stores.push_back(*row);
     if (index < recorded.rows.size()) adopted.stores.back().use = recorded.rows[index].use;
+    // The record's writer may have crashed before its sync. A power loss would then look like a restore.
+    if (record) RETURN_IF_ERROR(locations_[index].store->sync_records(kEpochArea));
     // If the store vanishes before its recovery, its empty mount point must not pass for a new store.
     if (record) adopted.stores.back().recorded_epoch = record->epoch;
     if (row->adoption_epoch == epoch) RETURN_IF_ERROR(add_loss_statements(index, known, statements));

@@ -9,8 +9,6 @@
 namespace crossflow {
 namespace {
 
-constexpr const char* kEpochArea = "epochs";
-
 std::string get_epoch_key(std::uint64_t epoch) { return fmt::format("{}/{}", kEpochArea, epoch); }
 
 /// Returns 0 for the name of a temporary file.

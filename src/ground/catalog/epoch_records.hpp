@@ -6,6 +6,7 @@
 
 namespace crossflow {
 
+inline constexpr const char* kEpochArea = "epochs";
 /// Names the store's catalog for the commands that are given only the store.
 inline constexpr const char* kCatalogLocationKey = "catalog";
 /// An adoption creates this record, and a node that can use the store removes it.

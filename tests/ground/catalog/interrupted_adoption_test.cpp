@@ -1,0 +1,38 @@
+// An adoption that a crash interrupts.
+#include <gtest/gtest.h>
+
+#include "tests/support/test_stores.hpp"
+
+namespace crossflow {
+namespace {
+
+TEST(InterruptedAdoptionTest, LossOfAnUnsyncedEpochRecordIsNoRestoreOfTheStore) {
+  for (std::uint64_t seed = 1; seed <= 16; ++seed) {
+    SCOPED_TRACE(seed);
+    SimulatedDisk disk(seed);
+    SimulatedCatalog catalog;
+    std::uint64_t process_count = 0;
+    // Runs a process that is killed at its first `operation` on a path of the epoch records.
+    const auto run_process = [&](std::string_view operation, bool should_adopt) {
+      const auto process = disk.mount_file_system();
+      process->set_operation_hook([&](std::string_view current_operation, const std::string& path) {
+        if (current_operation == operation && path.find("/epochs") != std::string::npos) process->kill_process();
+        return Result<>();
+      });
+      const auto store = open_simulated_store(catalog.connect(), *process, {"store"}, {.seed = ++process_count});
+      if (should_adopt) std::ignore = store->get_guard().adopt_stores(std::nullopt, /*may_create=*/false);
+      return store->get_guard().check_catalog();
+    };
+    require_value(run_process("", /*should_adopt=*/false));
+    catalog.restart_server();
+    ASSERT_FALSE(run_process("sync_directory", /*should_adopt=*/false));
+    catalog.restore_snapshot(SimulatedDisk(0));
+    ASSERT_FALSE(run_process("link", /*should_adopt=*/true));
+    disk.lose_power();
+    require_value(run_process("", /*should_adopt=*/true));
+    EXPECT_EQ(require_value(catalog.get_database().read_rows({"SELECT generation FROM stores"})).at(0)[0], 0);
+  }
+}
+
+}  // namespace
+}  // namespace crossflow
