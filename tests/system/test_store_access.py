@@ -10,7 +10,7 @@ from xml.etree import ElementTree
 
 import pytest
 from catalog_access import find_sqlite_path
-from local_fleet import BINARY, TENANT, LocalFleet, run_crossflow, wait_until
+from local_fleet import BINARY, TENANT, LocalFleet, create_fleet, run_crossflow, wait_until
 from minio_server import ACCESS_KEY_ID, BUCKET, MINIO_PROGRAM, SECRET_ACCESS_KEY, MinioServer
 
 pytestmark = pytest.mark.skipif(
@@ -146,6 +146,22 @@ def test_printed_policy_confines_a_tenant_on_minio(fleet: LocalFleet, request: p
     assert get_status("DELETE", f"site/.crossflow/log/{TENANT}/head") == "403"
     assert get_status("DELETE", keys[TENANT]) == "204"
 
+    list_new = (*list_log, TENANT, "--json", "--cursor", fleet.directory / "cursor")
+    assert "scene" in run_crossflow(*list_new, env=tenant).stdout
+    fleet.nodes["ground"].stop()
+    command = [*curl, "--fail", "--aws-sigv4", "aws:amz:us-east-1:s3", "--user", f"{ACCESS_KEY_ID}:{SECRET_ACCESS_KEY}"]
+    command += ["--header", "x-amz-content-sha256: UNSIGNED-PAYLOAD", "--request", "DELETE"]
+    subprocess.run([*command, f"http://{server.address}/{BUCKET}/site/.crossflow/log/{TENANT}/head"], check=True)
+    assert run_crossflow(*list_new, env=tenant).stdout == ""
+    fleet.start_nodes()
+    wait_until(lambda: "scene" in run_crossflow(*list_log, TENANT, env=tenant).stdout)
+    assert run_crossflow(*list_new, env=tenant).stdout == ""  # The absent head has not reset the cursor.
+
+    if fleet.catalog == "sqlite":  # As on the operator's workstation.
+        fleet.nodes["ground"].stop()
+        fleet.get_catalog_path().rename(fleet.directory / "other-machine")
+        assert "OK" in run_crossflow(*verify, OTHER_TENANT, env=operator).stdout
+
 
 def test_printed_policy_follows_the_region_and_the_key(fleet: LocalFleet, monkeypatch: pytest.MonkeyPatch) -> None:
     monkeypatch.setenv("AWS_REGION", "us-gov-west-1")
@@ -211,3 +227,18 @@ def test_tenant_gets_the_answers_of_the_operator_from_the_store_alone(fleet: Loc
     ground.start()
     wait_until(head_path.exists)
     assert len(run_as_tenant("releases", "list").splitlines()) == 400 and list_new_ids() == []
+
+
+def test_store_of_another_fleet_gets_no_log_of_a_tenant_with_the_same_name(fleet: LocalFleet) -> None:
+    with create_fleet() as other_fleet:
+        for created in fleet, other_fleet:
+            created.add_chain().settings["tenants"].append({"name": OTHER_TENANT})
+            created.start_nodes()
+            deliver_files(created, "own" if created is fleet else "foreign")
+        other_fleet.nodes["ground"].stop()
+        grant_access(other_fleet, other_fleet.store_directory)
+        fleet.store_directory.rename(fleet.directory / "unmounted")
+        fleet.store_directory.symlink_to(other_fleet.store_directory)
+        head_path = other_fleet.store_directory / ".crossflow/log" / TENANT / "head"
+        wait_until(lambda: head_path.exists() or "another fleet" in fleet.nodes["ground"].log_path.read_text())
+        assert not head_path.exists()

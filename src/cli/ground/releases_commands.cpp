@@ -61,7 +61,13 @@ Result<> run_command(Runner runner, const ReleaseOptions& options) {
     std::this_thread::sleep_for(100ms);
     address = find_catalog(options);
   }
-  return address.and_then([&](const CatalogAddress& found) { return runner(found, options); });
+  RETURN_IF_ERROR(address);
+  const Result<> result = runner(*address, options);
+  if (result || !options.should_follow || result.error().code != ErrorCode::Conflict) return result;
+  const Result<CatalogAddress> new_address = find_catalog(options);
+  if (!new_address || new_address->location == address->location) return result;
+  fmt::print(stderr, "crossflow: note: {}; continuing with that\n", result.error().message);
+  return run_command(runner, options);
 }
 
 }  // namespace

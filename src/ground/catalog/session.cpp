@@ -104,6 +104,9 @@ void WriterSession::decide_offers(Offers offers) {
     proposal.entry_number = 0;
     record.store_index = store_index_;
     if (!record.release) continue;
+    attribute_bytes_ += record.release->name.size();
+    for (const auto& entry : record.release->metadata)
+      attribute_bytes_ += sizeof(entry) + entry.first.size() + entry.second.size();
     const bool is_upload_object = offer->blob.upload && store_.is_remote();
     record.attempt_id = is_upload_object
                             ? offer->blob.upload->id

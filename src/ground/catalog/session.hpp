@@ -48,8 +48,11 @@ class WriterSession {
   [[nodiscard]] std::uint64_t get_head() const { return head_; }
   /// True after an error whose effect is unknown. Only the session's closure can settle its offers then.
   [[nodiscard]] bool is_broken() const { return is_broken_; }
-  /// Bounds the memory and the time that its closure or its import takes.
-  [[nodiscard]] bool is_full() const { return entry_count_ >= 4000 || proposal_count_ >= 50'000; }
+  /// Bounds the memory and the time that its closure or its import takes. With the batches that are still running, its
+  /// archive stays below the 64 MiB that the S3 client reads.
+  [[nodiscard]] bool is_full() const {
+    return entry_count_ >= 4000 || proposal_count_ >= 50'000 || attribute_bytes_ >= (16 << 20);
+  }
 
  private:
   using Offers = std::span<Offer* const>;
@@ -79,6 +82,7 @@ class WriterSession {
   const SessionName name_;
   GroupCommit<Proposal*> entry_writes_;
   std::atomic<std::uint64_t> proposal_count_ = 0;
+  std::atomic<std::uint64_t> attribute_bytes_ = 0;  // The memory of the proposals' names and metadata.
   std::atomic<std::uint64_t> entry_count_ = 0;
   std::atomic<std::uint64_t> head_ = 0;
   std::atomic<bool> is_broken_ = false;

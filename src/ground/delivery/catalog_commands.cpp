@@ -77,15 +77,16 @@ Result<> process_named_files(DeliveryScheduler& scheduler, const ReleaseOptions&
       .get_first_failure();
 }
 
-Result<> run_scheduler(DeliveryScheduler& scheduler, bool should_follow) {
+Result<> run_scheduler(DeliveryScheduler& scheduler, OpenCatalog& catalog, bool should_follow) {
   for (std::string last_warning;; scheduler.wait_for_work(kIdleInterval)) {
+    RETURN_IF_ERROR(ignore_error(ErrorCode::Unavailable, catalog.get_supersession()));
     const Result<bool> has_work = scheduler.run_step(TimePoint::clock::now(), WallTime::clock::now());
     if (!should_follow && has_work != true) return has_work.map([](bool) {});
     warn_about_retry(has_work.map([](bool) {}), last_warning);
   }
 }
 
-/// With --follow, it returns only an error of its start.
+/// With --follow, it returns only an error of its start, or of a catalog that another has replaced.
 Result<> run_deliveries(const CatalogAddress& address, const ReleaseOptions& options) {
   RETURN_IF_ERROR(validate_delivery_options(options));
   DeliveryReporter reporter(options);
@@ -93,6 +94,7 @@ Result<> run_deliveries(const CatalogAddress& address, const ReleaseOptions& opt
   ASSIGN_OR_RETURN(const auto start_time, parse_time_option("--since", options.start_time));
   ASSIGN_OR_RETURN(const auto catalog, OpenCatalog::open(address, DatabaseAccess::Write));
   ASSIGN_OR_RETURN(const CatalogReader reader, catalog->start_query());
+  if (options.should_follow) catalog->start_monitor(address);
   settings.thread_count = select_thread_count(options, reader);
   DeliveryTable table(*catalog, *options.tenant);
 
@@ -124,7 +126,7 @@ Result<> run_deliveries(const CatalogAddress& address, const ReleaseOptions& opt
   DeliveryScheduler scheduler(*catalog, table, std::move(targets), std::move(settings));
   const TerminationGuard guard([&] { finish_publications([&] { return scheduler.stop_publications(); }); });
   const Result<> named_result = process_named_files(scheduler, options, reporter);
-  if (!options.should_abandon) RETURN_IF_ERROR(run_scheduler(scheduler, options.should_follow));
+  if (!options.should_abandon) RETURN_IF_ERROR(run_scheduler(scheduler, *catalog, options.should_follow));
   return named_result.and_then([&] { return reporter.get_outcome(); });
 }
 

@@ -4,6 +4,7 @@
 #include <map>
 #include <mutex>
 
+#include "ground/catalog/epoch_records.hpp"
 #include "ground/catalog/file_rows.hpp"
 #include "ground/content/blob_store.hpp"
 
@@ -68,6 +69,9 @@ class CatalogReader {
   [[nodiscard]] std::int64_t get_epoch() const { return epoch_; }
   /// Differs between the catalogs of two fleets.
   [[nodiscard]] std::int64_t get_lineage_id() const { return lineage_id_; }
+  [[nodiscard]] bool has_lineage_of(const EpochRecord& record) const {
+    return static_cast<std::uint64_t>(lineage_id_) == record.stores.front().identity.lineage_id;
+  }
   [[nodiscard]] const StoreLocations& get_store_locations() const { return locations_; }
   /// By store ID, whether its files are lost.
   [[nodiscard]] const std::map<std::int64_t, bool>& get_retired_stores() const { return retired_stores_; }

@@ -24,6 +24,9 @@ std::int64_t find_retained_sequence(const exported_log::Head& head, std::int64_t
 class LogExporter {
  public:
   static constexpr int kMaxSkippedPassCount = 31;
+  /// One pass in this many also reads the head of the next idle tenant, in turn. A process that has stopped since may
+  /// have overwritten that head with an earlier one.
+  static constexpr int kHeadCheckPassCount = 4;
 
   /// Exports the new releases of each tenant of a bucket, or of each that `tenant grant` has admitted to a directory.
   /// With `is_last_pass`, it skips no tenant.
@@ -36,14 +39,17 @@ class LogExporter {
     std::pair<std::int64_t, std::int64_t> position;
     int skipped_pass_count = 0;  ///< After the last read of the head.
     std::int64_t next_pass_number = 0;
+    bool needs_head_check = false;
   };
 
   std::map<std::string, TenantState> tenants_;
   std::int64_t pass_number_ = 0;
 };
 
-/// `store_locations` replace those that the log names.
+/// `store_locations` replace those that the log names. With `waits_for_export`, an answer that a recent release could
+/// change first gives the exporter time to write it.
 Result<std::unique_ptr<ReleaseSource>> open_exported_log(std::unique_ptr<BlobStore> store, const std::string& tenant,
-                                                         CatalogReader::StoreLocations store_locations);
+                                                         CatalogReader::StoreLocations store_locations,
+                                                         bool waits_for_export = false);
 
 }  // namespace crossflow

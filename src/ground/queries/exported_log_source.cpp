@@ -1,5 +1,7 @@
+#include <thread>
 #include <unordered_map>
 
+#include "base/naming/s3_scheme.hpp"
 #include "ground/catalog/journal.hpp"
 #include "ground/queries/cursor_text.hpp"
 #include "ground/queries/exported_log.hpp"
@@ -13,18 +15,88 @@ using exported_log::Head;
 using exported_log::Page;
 
 constexpr std::size_t kMaxCachedPageCount = 64;
+/// Longer than the longest pause of an exporter.
+constexpr Duration kExportTimeout = 15s;
 
 class ExportedLogSource final : public ReleaseSource {
  public:
-  ExportedLogSource(std::unique_ptr<BlobStore> store, std::string tenant, CatalogReader::StoreLocations locations)
-      : store_(std::move(store)), tenant_(std::move(tenant)), locations_(std::move(locations)) {}
+  ExportedLogSource(std::unique_ptr<BlobStore> store, std::string tenant, CatalogReader::StoreLocations locations,
+                    bool waits_for_export)
+      : store_(std::move(store)),
+        tenant_(std::move(tenant)),
+        locations_(std::move(locations)),
+        start_time_(waits_for_export ? TimePoint::clock::now() : TimePoint::min()) {}
 
   Result<ReleasePage> read_page(const ReleaseQuery& query) override {
+    wait_for_export();
     return query.order == ReleaseOrder::Log ? read_log_page(query) : read_time_page(query);
   }
 
   Result<ListedRelease> read_release(const FileKey& key) override {
     RETURN_IF_ERROR(validate_file_key(key));
+    if (Result<ListedRelease> release = find_release(key)) return release;
+    for (wait_for_export();; std::this_thread::sleep_for(kLogExportInterval)) {
+      Result<ListedRelease> release = find_release(key);
+      if (release || release.error().code != ErrorCode::NotFound || !is_published(key)) return release;
+      if (TimePoint::clock::now() < start_time_ + kExportTimeout) continue;
+      return make_error(ErrorCode::Unavailable, R"(file ID "{}" is in the store, but not yet in the log of tenant {})",
+                        key.file_id, tenant_);
+    }
+  }
+
+  Result<std::string> read_usage(const std::optional<std::string>& /*tenant*/, Period period) override {
+    wait_for_export();
+    std::vector<UsageSample> samples;
+    RETURN_IF_ERROR(visit_releases({.period = period}, [&](std::int64_t sequence, const ReleaseInfo& release) {
+      samples.push_back(make_usage_sample(sequence, release));
+    }));
+    UsageReport report;
+    if (!samples.empty()) report.tenants.push_back({tenant_, compute_totals(samples)});
+    return encode_usage_response(report);
+  }
+
+ private:
+  /// Fails with Unavailable while the log is incomplete.
+  Result<> read_head() {
+    const std::string key = get_exported_key(tenant_, "head");
+    auto text = store_->read_record(key);
+    // A bucket denies the read of an absent key to a user whose listings are limited to a prefix.
+    const bool is_empty = (!text || !*text) && store_->is_remote() &&
+                          store_->list_entries(get_parent_path(key)) == std::vector<std::string>();
+    if (is_empty) text = std::nullopt;
+    RETURN_IF_ERROR(text);
+    Head head;
+    head.set_is_complete(is_empty);  // A bucket has a head only after the first release.
+    if (*text && !parse_checked_record(**text, head)) return make_damage_error(key);
+    if (!head.is_complete()) {
+      return make_error(
+          ErrorCode::Unavailable,
+          "{} has no complete log of tenant {}; it needs 'crossflow tenant grant' and a running ground node",
+          store_->get_location(), tenant_);
+    }
+    if (head.epoch() != head_.epoch() || head.lineage_id() != head_.lineage_id() ||
+        head.last_sequence() < indexed_range_.second) {
+      pages_.clear();
+      sequences_.clear();
+      indexed_range_ = {};
+    }
+    head_ = std::move(head);
+    locations_.insert(head_.store_locations().begin(), head_.store_locations().end());
+    return {};
+  }
+
+  /// On an idle store, the log then has each release whose receipt preceded the command.
+  void wait_for_export() const { std::this_thread::sleep_until(start_time_ + 2 * kLogExportInterval); }
+
+  /// Only a directory store can tell, because an object can exist without a release.
+  [[nodiscard]] bool is_published(const FileKey& key) const {
+    return std::ranges::any_of(locations_, [&](const auto& entry) {
+      return !entry.second.starts_with(kS3Scheme) &&
+             get_posix_file_system().has_path(fmt::format("{}/{}/{}", entry.second, tenant_, key.file_id)) == true;
+    });
+  }
+
+  Result<ListedRelease> find_release(const FileKey& key) {
     if (!sequences_.contains(key.file_id)) RETURN_IF_ERROR(read_head());
     if (indexed_range_.first == indexed_range_.second) indexed_range_ = {head_.last_sequence(), head_.last_sequence()};
     auto& [start, end] = indexed_range_;
@@ -44,50 +116,9 @@ class ExportedLogSource final : public ReleaseSource {
                       tenant_);
   }
 
-  Result<std::string> read_usage(const std::optional<std::string>& /*tenant*/, Period period) override {
-    std::vector<UsageSample> samples;
-    RETURN_IF_ERROR(visit_releases({.period = period}, [&](std::int64_t sequence, const ReleaseInfo& release) {
-      samples.push_back(make_usage_sample(sequence, release));
-    }));
-    UsageReport report;
-    if (!samples.empty()) report.tenants.push_back({tenant_, compute_totals(samples)});
-    return encode_usage_response(report);
-  }
-
- private:
-  /// Fails with Unavailable while the log is incomplete.
-  Result<> read_head() {
-    const std::string key = get_exported_key(tenant_, "head");
-    auto text = store_->read_record(key);
-    // A bucket denies the read of an absent key to a user whose listings are limited to a prefix.
-    if (!text && store_->is_remote() && store_->list_entries(get_parent_path(key)) == std::vector<std::string>())
-      text = std::nullopt;
-    RETURN_IF_ERROR(text);
-    Head head;
-    head.set_is_complete(!*text && store_->is_remote());  // A bucket has a head only after the first release.
-    if (*text && !parse_checked_record(**text, head)) return make_damage_error(key);
-    if (!head.is_complete()) {
-      return make_error(
-          ErrorCode::Unavailable,
-          "{} has no complete log of tenant {}; it needs 'crossflow tenant grant' and a running ground node",
-          store_->get_location(), tenant_);
-    }
-    if (head.epoch() != head_.epoch() || head.lineage_id() != head_.lineage_id() ||
-        head.last_sequence() < indexed_range_.second) {
-      pages_.clear();
-      sequences_.clear();
-      indexed_range_ = {};
-    }
-    head_ = std::move(head);
-    locations_.insert(head_.store_locations().begin(), head_.store_locations().end());
-    return {};
-  }
-
   [[nodiscard]] tl::unexpected<Error> make_damage_error(const std::string& key) const {
-    return make_error(
-        ErrorCode::Corrupt,
-        "{}/{}/{} is absent or damaged; the operator must remove the head beside it, and restart a ground node",
-        store_->get_location(), kStoreStateDirectory, key);
+    return make_error(ErrorCode::Corrupt, "{}/{}/{} is absent or damaged; the operator must remove the head beside it",
+                      store_->get_location(), kStoreStateDirectory, key);
   }
 
   Result<const Page*> load_page(std::int64_t index) {
@@ -96,7 +127,10 @@ class ExportedLogSource final : public ReleaseSource {
     const std::string key = get_exported_key(tenant_, index);
     ASSIGN_OR_RETURN(const auto text, store_->read_record(key));
     Page page;
-    if (!text || !parse_checked_record(*text, page)) return make_damage_error(key);
+    // A delayed write of an earlier epoch can replace a page whose releases a recovery has renumbered.
+    if (!text || !parse_checked_record(*text, page) ||
+        find_retained_sequence(head_, head_.lineage_id(), page.epoch()) < (index + 1) * kExportedPageSize)
+      return make_damage_error(key);
     if (pages_.size() == kMaxCachedPageCount) pages_.clear();
     return &(pages_[index] = std::move(page));
   }
@@ -169,7 +203,10 @@ class ExportedLogSource final : public ReleaseSource {
     ASSIGN_OR_RETURN(cursors::LogCursor cursor, parse_log_cursor(query, *store_));
     RETURN_IF_ERROR(read_head());
     ReleasePage page{.cursor = query.cursor};
-    if (cursor.lineage_id() == head_.lineage_id() && cursor.epoch() > head_.epoch()) return page;
+    const bool has_head = head_.epoch() > 0;
+    if ((!has_head && !query.cursor.empty()) ||
+        (cursor.lineage_id() == head_.lineage_id() && cursor.epoch() > head_.epoch()))
+      return page;
     RETURN_IF_ERROR(advance_epoch(cursor, head_.lineage_id(), std::max<std::int64_t>(head_.epoch(), 1), tenant_,
                                   [&](const std::string&, std::int64_t epoch) {
                                     return find_retained_sequence(head_, head_.lineage_id(), epoch);
@@ -196,6 +233,7 @@ class ExportedLogSource final : public ReleaseSource {
   const std::unique_ptr<BlobStore> store_;
   const std::string tenant_;
   CatalogReader::StoreLocations locations_;
+  const TimePoint start_time_;  // TimePoint::min() if no call waits.
   Head head_;
   std::map<std::int64_t, Page> pages_;
   std::vector<std::pair<WallTime, std::int64_t>> selection_;  // The rest of a listing, latest first.
@@ -206,9 +244,10 @@ class ExportedLogSource final : public ReleaseSource {
 }  // namespace
 
 Result<std::unique_ptr<ReleaseSource>> open_exported_log(std::unique_ptr<BlobStore> store, const std::string& tenant,
-                                                         CatalogReader::StoreLocations store_locations) {
+                                                         CatalogReader::StoreLocations store_locations,
+                                                         bool waits_for_export) {
   RETURN_IF_ERROR(validate_tenant_name(tenant));
-  return std::make_unique<ExportedLogSource>(std::move(store), tenant, std::move(store_locations));
+  return std::make_unique<ExportedLogSource>(std::move(store), tenant, std::move(store_locations), waits_for_export);
 }
 
 }  // namespace crossflow

@@ -44,6 +44,13 @@ Result<> rewind_head(const CatalogReader& catalog, const std::string& tenant, He
   return {};
 }
 
+/// Another fleet's store can have a tenant of the same name, who must not get these manifests.
+Result<> check_lineage(const CatalogReader& catalog, BlobStore& store) {
+  ASSIGN_OR_RETURN(const auto record, read_latest_epoch_record(store));
+  if (!record || catalog.has_lineage_of(*record)) return {};
+  return make_error(ErrorCode::Conflict, "{} is the store of another fleet", store.get_location());
+}
+
 struct ExportOutcome {
   std::int64_t last_sequence = -1;  ///< Of the stored head, if that is complete.
   bool was_current = false;
@@ -57,10 +64,12 @@ Result<ExportOutcome> export_log(const CatalogReader& catalog, BlobStore& store,
   if (head.lineage_id() == catalog.get_lineage_id() && head.epoch() == catalog.get_epoch() &&
       head.last_sequence() >= last_sequence && head.is_complete())
     return ExportOutcome{head.last_sequence(), /*was_current=*/true};
+  if (head.lineage_id() != catalog.get_lineage_id()) RETURN_IF_ERROR(check_lineage(catalog, store));
   RETURN_IF_ERROR(rewind_head(catalog, tenant, head));
   head.set_is_complete(false);
   Page& page = *head.mutable_last_page();
   page.clear_releases();
+  page.set_epoch(catalog.get_epoch());
   for (std::int64_t page_count = 0; page_count < kMaxPageCount && !head.is_complete(); ++page_count) {
     const std::int64_t start = head.last_sequence();
     ASSIGN_OR_RETURN(const auto rows,
@@ -96,8 +105,11 @@ Result<> LogExporter::export_logs(const CatalogReader& catalog, bool is_last_pas
   ASSIGN_OR_RETURN(BlobStore* const store, catalog.get_first_store());
   ASSIGN_OR_RETURN(auto tenants, store->is_remote() ? catalog.select_tenants(std::nullopt)
                                                     : store->list_entries(std::string(kExportedLogArea)));
+  std::erase_if(tenants, [](const std::string& tenant) { return !validate_tenant_name(tenant); });
+  if (!tenants.empty() && pass_number_ % kHeadCheckPassCount == 0)
+    tenants_[tenants[pass_number_ / kHeadCheckPassCount % tenants.size()]].needs_head_check = true;
   std::erase_if(tenants, [&](const std::string& tenant) {
-    return !validate_tenant_name(tenant) || (!is_last_pass && pass_number_ < tenants_[tenant].next_pass_number);
+    return !is_last_pass && pass_number_ < tenants_[tenant].next_pass_number;
   });
   if (tenants.empty()) return {};
   Statements statements;
@@ -107,7 +119,8 @@ Result<> LogExporter::export_logs(const CatalogReader& catalog, bool is_last_pas
   std::vector<std::pair<std::string, std::int64_t>> jobs;
   for (std::size_t index = 0; index < tenants.size(); ++index) {
     const std::int64_t last_sequence = results[index].rows[0][0].get_integer();
-    if (tenants_[tenants[index]].position != std::pair(catalog.get_epoch(), last_sequence))
+    TenantState& state = tenants_[tenants[index]];
+    if (std::exchange(state.needs_head_check, false) || state.position != std::pair(catalog.get_epoch(), last_sequence))
       jobs.emplace_back(tenants[index], last_sequence);
   }
   if (jobs.empty()) return {};
@@ -117,7 +130,8 @@ Result<> LogExporter::export_logs(const CatalogReader& catalog, bool is_last_pas
     const Result<ExportOutcome> result = export_log(CatalogReader(catalog), *store, tenant, last_sequence);
     const ExportOutcome outcome = result.value_or(ExportOutcome());
     TenantState& state = tenants_.at(tenant);
-    state.position = {catalog.get_epoch(), outcome.last_sequence};
+    const std::pair position(catalog.get_epoch(), outcome.last_sequence);
+    if (std::exchange(state.position, position) == position && outcome.was_current) return Result<>();
     state.skipped_pass_count =
         outcome.was_current ? std::min(2 * state.skipped_pass_count + 1, kMaxSkippedPassCount) : 0;
     state.next_pass_number = pass_number_ + 1 + state.skipped_pass_count;

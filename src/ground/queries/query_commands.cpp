@@ -173,6 +173,7 @@ Result<> run_serve_command(const CatalogAddress& address, const ReleaseOptions& 
   ASSIGN_OR_RETURN(const SocketAddress listen_address, parse_listen_address(options.listen_address));
   RETURN_IF_ERROR(get_posix_file_system().list_directory(options.token_directory));
   ASSIGN_OR_RETURN(const std::shared_ptr<OpenCatalog> catalog, OpenCatalog::open(address, DatabaseAccess::Read));
+  catalog->start_monitor(address);
   std::vector<HttpRoute> routes = make_release_routes(catalog);
   for (HttpRoute& route : routes) {
     route.handler = [&options, handler = std::move(route.handler)](HttpRequest request) -> Result<HttpResponse> {

@@ -2,10 +2,12 @@
 
 #include <unistd.h>
 
+#include <condition_variable>
 #include <filesystem>
 #include <thread>
 
 #include "base/core/field_parser.hpp"
+#include "base/naming/s3_scheme.hpp"
 #include "ground/catalog/recovery.hpp"
 #include "ground/database/schema.hpp"
 #include "ground/queries/exported_log.hpp"
@@ -19,6 +21,7 @@ namespace {
 constexpr int kMaxRecoveryPollCount = 30;
 /// The check of a bucket takes five requests, and a removal only one.
 constexpr Duration kBucketCheckLifetime = 1s;
+constexpr Duration kMonitorInterval = 2s;
 
 class CatalogSource final : public ReleaseSource {
  public:
@@ -45,6 +48,11 @@ class CatalogSource final : public ReleaseSource {
   const std::unique_ptr<OpenCatalog> catalog_;
 };
 
+bool is_same_catalog(const std::string& first_location, const std::string& second_location) {
+  std::error_code error;
+  return first_location == second_location || std::filesystem::equivalent(first_location, second_location, error);
+}
+
 /// Adds what the record .crossflow/catalog of `store` says.
 Result<> add_store(BlobStore& store, CatalogAddress& address) {
   ASSIGN_OR_RETURN(const auto record, store.read_record("catalog"));
@@ -58,18 +66,40 @@ Result<> add_store(BlobStore& store, CatalogAddress& address) {
   if (!is_postgres_uri(location)) location = std::filesystem::path(store.get_location()) / location;
   if (!address.location) address.location = location;
   // The store of another catalog must not stand in for this one's, because a delivery removes files from it.
+  if (!is_same_catalog(location, *address.location)) return {};
   std::error_code error;
-  if (location != address.location && !std::filesystem::equivalent(location, *address.location, error)) return {};
   address.store_locations.try_emplace(  // A later store with the same ID is a copy.
       store_id,
       store.is_remote() ? store.get_location() : std::filesystem::absolute(store.get_location(), error).string());
   return {};
 }
 
+/// Uses the first store of the fleet that answers. `reader` may be of an earlier epoch, or of a catalog that is gone.
+Result<> check_supersession(OpenCatalog& catalog, const CatalogReader& reader, const CatalogAddress& address) {
+  for (const auto& [store_id, location] : reader.get_store_locations()) {
+    const Result<BlobStore*> store = catalog.stores.get_store(location);
+    if (!store || reader.get_retired_stores().contains(store_id)) continue;
+    const auto record = read_latest_epoch_record(**store).value_or(std::nullopt);
+    if (!record || !reader.has_lineage_of(*record)) continue;
+    const auto rows = catalog.database->read_rows(
+        {"SELECT 1 FROM epochs WHERE epoch = $1 AND nonce = $2", {record->epoch, record->nonce}});
+    if (rows && !rows->empty()) return {};
+    catalog.database->refresh_primary();
+    CatalogAddress current;
+    if (address.is_from_store && add_store(**store, current) && !is_same_catalog(*current.location, *address.location))
+      return make_error(ErrorCode::Conflict, "store {} now names another catalog than {}", location,
+                        catalog.database->get_name());
+    if (!rows) return {};  // Each query reports that error.
+    return make_error(ErrorCode::Unavailable, "catalog {} is superseded: it lacks epoch {} of store {}",
+                      catalog.database->get_name(), record->epoch, location);
+  }
+  return {};
+}
+
 }  // namespace
 
 Result<CatalogAddress> find_catalog(const ReleaseOptions& options) {
-  CatalogAddress address{.location = options.catalog};
+  CatalogAddress address{.location = options.catalog, .is_from_store = !options.catalog};
   if (options.api_url || (options.socket_path && options.stores.empty() && !options.catalog)) return CatalogAddress();
   if (options.stores.empty() && options.catalog) return address;
   if (options.stores.empty())
@@ -118,6 +148,31 @@ Result<std::unique_ptr<OpenCatalog>> OpenCatalog::open(const CatalogAddress& add
   return catalog;
 }
 
+Result<CatalogReader> OpenCatalog::start_query() {
+  return get_supersession().and_then([&] { return CatalogReader::open(*database, stores, store_locations); });
+}
+
+void OpenCatalog::start_monitor(const CatalogAddress& address) {
+  const auto open_reader = [this] { return CatalogReader::open(*database, stores, store_locations); };
+  monitor =
+      std::jthread([this, address, open_reader, reader = open_reader()](const std::stop_token& stop_token) mutable {
+        std::condition_variable_any condition;
+        std::unique_lock lock(check_mutex);
+        while (!condition.wait_for(lock, stop_token, kMonitorInterval, [&] { return stop_token.stop_requested(); })) {
+          lock.unlock();
+          if (auto current_reader = open_reader()) reader = std::move(current_reader);
+          const Result<> result = reader ? check_supersession(*this, *reader, address) : Result<>();
+          lock.lock();
+          supersession = result;
+        }
+      });
+}
+
+Result<> OpenCatalog::get_supersession() {
+  const std::lock_guard lock(check_mutex);
+  return supersession;
+}
+
 Result<> OpenCatalog::check_store(const ListedRelease& release) {
   if (release.is_store_retired) return {};
   ASSIGN_OR_RETURN(BlobStore* const store, stores.get_store(release.store_location));
@@ -138,11 +193,17 @@ Result<> OpenCatalog::check_store(const ListedRelease& release) {
 Result<std::unique_ptr<ReleaseSource>> open_release_source(const CatalogAddress& address,
                                                            const ReleaseOptions& options) {
   if (options.api_url) return open_api_source(options);
-  if (address.tenant_store && options.tenant) {
-    // A release that has just got its receipt should be listed.
-    if (!options.should_follow) std::this_thread::sleep_for(2 * kLogExportInterval);
-    ASSIGN_OR_RETURN(auto store, open_blob_store(*address.tenant_store, {}));
-    return open_exported_log(std::move(store), *options.tenant, address.store_locations);
+  // Any machine can read a bucket, but only one has its SQLite file.
+  const bool lacks_catalog = address.is_from_store && address.location && options.stores[0].starts_with(kS3Scheme) &&
+                             !is_postgres_uri(*address.location) && !options.socket_path &&
+                             get_posix_file_system().has_path(*address.location) == false;
+  if ((address.tenant_store || lacks_catalog) && options.tenant) {
+    if (lacks_catalog)
+      fmt::print(stderr,
+                 "crossflow: note: this machine lacks catalog {}; reading the store's copy of the tenant's log\n",
+                 *address.location);
+    ASSIGN_OR_RETURN(auto store, open_blob_store(options.stores[0], {}));
+    return open_exported_log(std::move(store), *options.tenant, address.store_locations, !options.should_follow);
   }
   auto catalog = OpenCatalog::open(address, DatabaseAccess::Read);
   const auto gaps =
@@ -150,6 +211,7 @@ Result<std::unique_ptr<ReleaseSource>> open_release_source(const CatalogAddress&
   if (gaps && !gaps->empty())
     fmt::print(stderr,
                "crossflow: warning: the catalog omits the files of lost journal entries; see 'crossflow store lost'\n");
+  if (catalog && options.should_follow) (*catalog)->start_monitor(address);
   if (catalog) return std::make_unique<CatalogSource>(std::move(*catalog));
   if (options.socket_path && !options.catalog) return open_api_source(options);
   return make_error(catalog.error().code, "{}{}", catalog.error().message,

@@ -1,6 +1,8 @@
 // Where a command gets its answers: an operator from the catalog, and a tenant from its exported log or an API.
 #pragma once
 
+#include <thread>
+
 #include "ground/queries/release_options.hpp"
 #include "ground/queries/release_query.hpp"
 
@@ -25,6 +27,7 @@ struct CatalogAddress {
   std::optional<std::string> location;  ///< nullopt if this user cannot read it.
   CatalogReader::StoreLocations store_locations;
   std::optional<std::string> tenant_store;  ///< The first store, if this user has only a tenant's access to it.
+  bool is_from_store = false;               ///< Whether `location` is what a store names.
 };
 
 Result<CatalogAddress> find_catalog(const ReleaseOptions& options);
@@ -33,7 +36,14 @@ Result<CatalogAddress> find_catalog(const ReleaseOptions& options);
 struct OpenCatalog {
   /// Fails unless the database has this version's schema.
   static Result<std::unique_ptr<OpenCatalog>> open(const CatalogAddress& address, DatabaseAccess access);
-  Result<CatalogReader> start_query() { return CatalogReader::open(*database, stores, store_locations); }
+  /// Also fails as get_supersession() does.
+  Result<CatalogReader> start_query();
+  /// For a command that keeps running. Starts a thread that periodically compares the catalog with the stores, because
+  /// a catalog that the ground nodes have left gets no further release, and reports no error.
+  void start_monitor(const CatalogAddress& address);
+  /// Fails with Conflict once the stores name another catalog instead, and with Unavailable while they have seen a
+  /// later state of this one.
+  Result<> get_supersession();
   /// Fails if the store of `release` is another one than the catalog names, or is restored. An absent file is then no
   /// evidence of its removal.
   Result<> check_store(const ListedRelease& release);
@@ -43,6 +53,8 @@ struct OpenCatalog {
   StoreSet stores;
   std::mutex check_mutex = {};
   std::map<std::string, TimePoint> check_expiry_times = {};  ///< By location.
+  Result<> supersession = {};                                ///< Guarded by check_mutex.
+  std::jthread monitor = {};
 };
 
 /// Uses the socket of `options` only if it cannot open the catalog.

@@ -70,6 +70,27 @@ TEST(StoreChangeTest, AddedStoreTakesFilesAndIsPartOfARebuild) {
       });
 }
 
+// The S3 client reads 64 MiB at most, which 17,000 files with the largest metadata exceed. Here, fewer have more.
+TEST(StoreChangeTest, ArchivesOfFilesWithLargeMetadataCanBeReadFromABucket) {
+  MockS3Server server;
+  CatalogSite site("s", 1, &server);
+  const auto store = site.start_process();
+  for (int number = 0; number < 70; ++number) {
+    SampleFile file = make_file(number);
+    file.release.metadata["footprint"] = std::string(1 << 20, 'x');
+    require_value(file.deliver_file(*store));
+  }
+  rebuild_catalog(site);
+  const auto database = site.catalog.connect();
+  S3Settings settings = server.get_settings();
+  settings.prefix = CatalogSite::get_directory(0) + "/";
+  settings.credentials = make_fixed_credentials({"0", "test-password"});
+  require_value(complete_archives(*database, *open_s3_blob_store(settings, {}),
+                                  require_value(read_catalog_state(*database)), 0, kStartTime));
+  rebuild_catalog(site);
+  EXPECT_EQ(site.count_rows("releases"), 70);
+}
+
 TEST(StoreChangeTest, RetiredStoreIsNotNeededToPreventASecondRelease) {
   interrupt_at_every_operation(
       "dd",

@@ -102,6 +102,42 @@ TEST_P(ExportedLogTest, StandbyExporterSkipsPassesAndTakesOverWithinTheirLimit) 
   EXPECT_EQ(list_new_ids(), expected_ids);
 }
 
+TEST_P(ExportedLogTest, HeadThatAStoppedExporterHasOverwrittenIsRepairedWithoutANewRelease) {
+  const std::string head_path = catalog.get_path("store/.crossflow/log/acme/head");
+  export_logs();
+  std::filesystem::copy_file(head_path, catalog.get_path("delayed-head"));
+  const auto expected_ids = add_releases("", 3);
+  export_logs();
+  std::filesystem::rename(catalog.get_path("delayed-head"), head_path);
+  for (int count = 0; count < LogExporter::kMaxSkippedPassCount; ++count) export_logs();
+  EXPECT_EQ(list_new_ids(), expected_ids);
+}
+
+TEST_P(ExportedLogTest, DelayedPageOfAnEarlierEpochHidesNoRenumberedRelease) {
+  const std::string page_path = catalog.get_path("store/.crossflow/log/acme/0");
+  add_releases("lost-", 200);
+  export_logs();
+  std::filesystem::copy_file(page_path, catalog.get_path("delayed-page"));
+  catalog.run_write({{"DELETE FROM releases"}, {"DELETE FROM files"}});
+  catalog.start_epoch();
+  const auto expected_ids = add_releases("new-", 200);
+  export_logs();
+  std::filesystem::rename(catalog.get_path("delayed-page"), page_path);
+  ASSERT_FALSE(source->read_page(query));
+  std::filesystem::remove(catalog.get_path("store/.crossflow/log/acme/head"));  // As the error message says.
+  for (int count = 0; count < LogExporter::kMaxSkippedPassCount; ++count) export_logs();
+  EXPECT_EQ(list_new_ids(), expected_ids);
+}
+
+TEST_P(ExportedLogTest, PublishedFileThatTheLogLacksIsNotReportedAsUnreleased) {
+  export_logs();
+  catalog.add_release(TestCatalog::make_record({"acme", "scene"}), "scene");
+  EXPECT_EQ(source->read_release({"acme", "scene"}).error().code, ErrorCode::Unavailable);
+  EXPECT_EQ(source->read_release({"acme", "unknown"}).error().code, ErrorCode::NotFound);
+  export_logs();
+  EXPECT_TRUE(source->read_release({"acme", "scene"}));
+}
+
 TEST_P(ExportedLogTest, LongLogGivesNoAnswerUntilItIsComplete) {
   const auto expected_ids = add_releases("", 9000);
   export_logs();
