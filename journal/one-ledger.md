@@ -21,15 +21,15 @@ I expected the port to be mechanical, since the catalog had passed a model check
 | Fault | Found by | Fix |
 | --- | --- | --- |
 | A write between the last check and the rename got a receipt | `WriteDuringTheRenameGivesNoReceipt` | The open file is checked again; a difference makes the publication unresolved |
-| A file that had left a hung store waited for it, in the removal of its abandoned upload | By reading, after `FailedStoreRecoversWhileAnotherHangs` failed. No test shows this one alone | Only a collector removes abandoned uploads |
+| A file that had left a hung store waited for it, in the removal of its abandoned upload | By reading, after `FailedStoreRecoversWhileAnotherHangs` failed. `ReleaseDoesNotAccessAnAbandonedUpload` | Only a collector removes abandoned uploads |
 | A blocked tenant directory counted as an outage of the store | `BlockedPublicationIsNoFailureOfTheStore` | A conflict is no evidence about health |
 | An interrupted upload kept the space that its repetition needed | `InterruptedUploadLeavesItsSpaceToItsRepetition` | A lack of space abandons the file ID's uploads without a manifest |
 | A removal was recorded although the volume was replaced after its check | The delivery trial, 4 of 300 seeds | The store is checked afterwards too |
 | A release by a hedged call was not counted | `HangOfAllStoresCausesBackpressureInsteadOfRetransmission` | The replaced job reports it |
 | A stray file with a large number in a journal exhausted a recovery's memory | The new fuzz target `store_recovery` | Such a name is ignored |
 
-Two promises are weaker than in 0.3.0. A small file whose tenant's directory is blocked is not staged, so its source repeats it at intervals of 2 s to 15 minutes; a large one is still sent
-once. And a file whose identical copy already occupies its path waits (a known issue).
+One promise is weaker than in 0.3.0 (a known issue). A small file whose tenant's directory is blocked is not staged, so its source repeats it at intervals of 2 s to 15 minutes; a large one is still sent
+once.
 
 ## Where each C++ test went
 
@@ -41,11 +41,11 @@ once. And a file whose identical copy already occupies its path waits (a known i
 | `S3StoreTest` | Ported. Three tests of late ledger writes became two of journal entries. Gone: `DeleteObjects`, and records of hash steps |
 | `GuardedStoreTest` | Wrong, empty, restored and swapped stores: `RestoredStoreTest`, `CatalogStoreTest`, `test_store_identity.py`, `test_catalog_recovery.py` and the operator mistakes of `simulate-faults`. Gone: marks, the history's index, audits. Concurrent adoptions and `KnownStoresTest` are ported |
 | `ReleaseLogTest`, `LogCursorTest`, `UsageIndexTest` | Chains, gaps and heads are gone. Cursors, start times and totals: `ReleaseQueryTest` and the delivery trial |
-| `DeliveryLoopTest`, `ProductLocationTest` | Purges, cursors and record expiry are gone. Crashes, two processes, retries, retention and products: `DeliverySchedulerTest` and the delivery trial. The interval of retries, a late replacement and a future release time are ported. No unit test removes from a full store |
+| `DeliveryLoopTest`, `ProductLocationTest` | Purges, cursors and record expiry are gone. Crashes, two processes, retries, retention and products: `DeliverySchedulerTest` and the delivery trial. The interval of retries, a late replacement and a future release time are ported. |
 | `EntitlementsTest` | The groups' tests moved to `queries`. The writer: `EntitlementsAddUpOverProcessesAndRegionsButNotOverWitnesses`. Gone: older nodes, and the delay of 10 s |
 | `RecordCompactionTest`, `RecordPackTest`, `RecordMaintenanceTest`, `LineSorterTest`, `ReadBackIntervalTest`, `LogRestoreTest`, `Format1ContentTest` | Their subject is gone, or belongs to the migration. A restore of commands: `CommandThatARestoreHasLostFailsAndBlocksNoLaterOne` |
-| `FailedStoreTest`, `StoreIsolationTest` | No file belongs to a store any more, so all files must finish while one fails. Gone: three tests of deferred files of a failed store. `FailedStoreRecoversWhileAnotherHangs` has only small files, because this network cannot suspend a call; `StalledStoreTest` has large ones |
-| `SlowStoreTest` | Ported. Free space steers a file to the slow store, and a trigger keeps it there. Without that trigger it moved, found no space, and came back, which sent 6.8 of 25 MB again |
+| `FailedStoreTest`, `StoreIsolationTest` | No file belongs to a store any more, so all files must finish while one fails. Gone: three tests of deferred files of a failed store. |
+| `SlowStoreTest` | Ported. Free space steers a file to the slow store |
 | `BlockedTenantTest`, `RepeatedIdTest`, `StagingDamageTest`, `StoreHealthTest`, `StoreClosureTest` | Ported. A file ID whose publication never began is now free for another segment size, where it was a conflict |
 
 ## The fault trials
@@ -54,9 +54,7 @@ Every trial runs the catalog's code on SQLite. The delivery trial runs `Delivery
 was neither, and leaked staged copies in 6 of 3,000 seeds that no real destination leaks. Deletions of staged files now also hit `publishing/`. I let bit flips hit it too, but seed 4002687 then damaged a
 release through its upload's hard link, which is outside the promise, so flips stay in `staging/` as before.
 
-A third of the delivery and command trials also restore or lose the catalog. After that, the delivery trial still requires one release for each file, a receipt, a listing and an event,
-with `--again` by the operator; it allows repeated copies and events, and checks neither retention nor products. The command trial still requires that no command runs twice or out of order, and that one withdrawn
-before any contact never runs. It showed three costs of a restore, which it allows: a later command can fail as superseded, a lost upload blocks its file's name for minutes, and its partial file stays.
+A third of the delivery and command trials also restore or lose the catalog. The [review](#the-review-of-the-port) states what they excuse then.
 
 15,000 new seeds from 5000001 pass, at 0.22 s of CPU time each on a shared machine. Earlier runs on other seeds found the faults above, and two more stale copies in the delivery trial, whose
 monotonic clock had not reached the hourly cleanup. The slowest seed, 5009790, needs 114 of the 120 s that it may take.
@@ -78,13 +76,40 @@ a live backup in the wrong order. Twenty cannot set up their fault, because they
 | A removed retry returns; retries are slow; an outage leaves deliveries unresolved; an unsynced copy is recorded | `FailedFileStaysInTheBacklogUntilItIsAbandoned`, `EveryFailedFileIsRetriedWithinAMinute`, `EachFileArrivesOnceAfterCrashAtEveryWrite`, `test_copy_of_a_killed_process_is_synced_before_it_is_recorded` |
 | A store is used during its restore; a downgrade of the ground; a hard link to a store's file is sent | No longer promised: commands are in the catalog, the migration is one-way, and `send` refuses by path |
 
+## The review of the port
+
+The trials of e2576d3a never restored the deliveries' or commands' records, so no earlier check was lost. But the new excuses held for the rest of a trial after any restore, and hid bugs.
+
+| Subject | Verdict | Now |
+| --- | --- | --- |
+| Delivery after a restore | Rejected | The tenant's history reverts with the catalog: only a copy or event since the backup may repeat, once, and never beside its earlier copy. Only a file whose copies changed since then may need `--again` or `--abandon`. Retention and products are checked, and no file may leave the store before its event |
+| Listing after a restore | Narrowed | A release repeats once, and only if the backup lacks it or an adoption follows |
+| Commands after a restore | Narrowed | A command may fail only with a conflict, and only if a lost one may have reached the satellite with its sequence number or a later one. Only a lost upload extends the wait. Its partial file must disappear, which takes 15 minutes of probes |
+| A clock that advanced 100 days a step; the tenant's two kinds | Rejected; accepted | One minute a step again. A bucket's ended upload cannot be resumed |
+| `SlowStoreTest`'s trigger; `FailedStoreRecoversWhileAnotherHangs` with small files | Rejected | No trigger. The original fault with mixed files is back; only its recovery phase has a small file |
+| The deterministic tests of a paused delivery; the removal from a full store | Dropped wrongly | `PausedProcessRepeatsNoDeliveryOfAnother`, `FullStoreDoesNotPreventARemoval` |
+| No repair between two regions | Restored for a second batch | 5 of 25 runs repaired in the first batch, and 0 of 40 after a delay of 3 s. The likely cause is a node that gets its addresses while streams are in flight |
+| Pinned seeds | They no longer reach their bugs | Three of three passed with their fixes reverted, while each cause's deterministic test failed |
+| Planted defects | Accepted | All 40 were caught at ccc423f6. `early-retention` and `ignored-earlier-copy` are new |
+
+| Bug | Found by | Fix |
+| --- | --- | --- |
+| A delivery that starts before the recovery of a restored catalog copies a file that the destination has | Seeds 226 and 542 | A changed history counts as a loss at once |
+| The search for an earlier copy stopped at the first free path | Reading | It tries every path |
+| An adoption relied on an unsynced epoch record, so a power loss looked like a restore, and a delivered file needed `store resolve` | Seed 6615 | It syncs the record |
+| A full store could not remove a small file, because the removal created `staging/` | The ported test | The removal uses `publishing/` |
+| An identical file at `TENANT/FILE_ID` blocked its release | Its author | The file is verified and synced, and the blob becomes its tombstone |
+| A stalled upload moved although no other store had space, and sent 6.8 of 25 MB again | Its author | It moves only to a store with space |
+
+Staging a blocked tenant's small files as uploads would send them once. It was not built, because their separate syncs would delay the other tenants' files in the same batch.
+
 ## What remains
 
-1. A stalled upload moves although no other store has space for it, and so sends its stored part again.
-2. An identical file at `TENANT/FILE_ID` should complete its release. Small files of a blocked tenant could be staged, so that they are sent once.
-3. The three costs of a restore for commands. The ground could tell a satellite at once that it has lost a command.
-4. The delivery trial should model `--abandon`, so that it can check retention and products after a restore. No trial adds or retires a store.
-5. `DeliveryStore` and `RecordStore` each have one implementation. They remain because they keep SQL out of `transfer/ground` and the command code, but `list_tenants`, `list_file_ids` and
+1. The ground could tell a satellite at once that it has lost a command. No trial adds or retires a store.
+2. After an adoption, a cursor that is older than the store's last epoch repeats the whole log, because that epoch has no `cursor_limits`. By reading, a cursor could skip releases
+   if a newer backup is restored after an older one was in use. The trial restores only its latest backup.
+3. `DeliveryStore` and `RecordStore` each have one implementation. They remain because they keep SQL out of `transfer/ground` and the command code, but `list_tenants`, `list_file_ids` and
    `remove_release` serve only tests and the emulator. `LedgerRecord::log_position` is read by nobody.
-6. `test_ground_node_without_a_store_relays_the_files_of_a_station_that_reaches_no_other` timed out once under load, and passed four times on a later build. The cause is unknown.
-7. `TransferNetwork` cannot suspend a call in the middle, so no test shows a commit that hangs in one store beside a working one.
+4. `test_ground_node_without_a_store_relays_the_files_of_a_station_that_reaches_no_other` timed out once under load, and has passed 20 times since. The cause is unknown. Its teardown takes 20 s.
+5. `TransferNetwork` cannot suspend a call in the middle, so no test shows a commit that hangs in one store beside a working one.
+6. Trace the repairs at the start of two regions.

@@ -202,11 +202,15 @@ def test_ground_nodes_with_only_configured_ports_find_each_other_and_pass_data_o
             link_nodes(stations[-1], ground, 400)
         ground.settings["listen"] = ground.settings["listen"].replace("127.0.0.1", listen_host)
     source = add_source(fleet, *stations)
+    source.settings["express_file_bytes"] = 0  # A small file is sent again if a busy machine delays it by 300 ms.
     fleet.start_nodes()
     wait_until(lambda: "west" in list_peers(grounds[0]) and "east" in list_peers(grounds[1]))
     wait_until(lambda: len(list_peers(source)) == len(stations))
+    send_files(fleet, source, "first", 10, 3_000_000)  # Streams can need repairs while the ground nodes start.
+    repair_count = source.get_report()["sender"]["repair_symbols"]
     send_files(fleet, source, "scene", 10, 3_000_000)
     assert sum(ground.get_report()["node"]["redirected_symbols"] for ground in grounds) > 0
+    assert source.get_report()["sender"]["repair_symbols"] == repair_count
 
     grounds[0].stop(signal.SIGKILL)
     wait_until(lambda: "east" not in list_peers(grounds[1]))
