@@ -45,7 +45,7 @@ class LegacySite:
         fleet.start_nodes()
 
     def run_command(self, *arguments: str | Path, exit_code: int | None = 0, binary: Path | None = None) -> Any:
-        command = [*self.command_prefix, binary or self.ground.binary or BINARY, *arguments]
+        command: list[str | Path] = [*self.command_prefix, binary or self.ground.binary or BINARY, *arguments]
         environment = os.environ | self.ground.environment | {"no_proxy": "127.0.0.1"}
         result = subprocess.run(
             command, cwd=self.directory, env=environment, capture_output=True, text=True, timeout=TIMEOUT_S
@@ -70,7 +70,7 @@ class LegacySite:
     def send_file(self, file_id: str, *arguments: str, content: str | None = None, tenant: str = TENANT,
                   **options: Any) -> Any:
         (self.directory / "inputs" / file_id).write_text(file_id if content is None else content)
-        command = "send", "--socket", self.source.socket_path, "--tenant", tenant, "--file-id", file_id, *arguments
+        command = ["send", f"--socket={self.source.socket_path}", "--tenant", tenant, "--file-id", file_id, *arguments]
         return self.run_command(*command, f"inputs/{file_id}", binary=self.source.binary or BINARY, **options)
 
     def release_files(self, *file_ids: str) -> None:
