@@ -113,3 +113,5 @@ Staging a blocked tenant's small files as uploads would send them once. It was n
 4. `test_ground_node_without_a_store_relays_the_files_of_a_station_that_reaches_no_other` timed out once under load, and has passed 20 times since. The cause is unknown. Its teardown takes 20 s.
 5. `TransferNetwork` cannot suspend a call in the middle, so no test shows a commit that hangs in one store beside a working one.
 6. Trace the repairs at the start of two regions.
+7. At a2b7c0c4, 1,499 of 1,500 new seeds from 7000001 pass. In seed 7001053, a restored store lacks only the seals and closures of two sessions without a batch. `check_store` skips such sessions,
+   while `is_detectable` requires a report. No file is affected. Check them in `check_store`, or show that the checker is wrong.
