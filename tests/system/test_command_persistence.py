@@ -12,7 +12,7 @@ import pytest
 from catalog_access import back_up_catalog, restore_catalog, run_sql
 from clock_offset import make_clock_environment
 from fleet_operator import start_commanded_fleet
-from local_fleet import DEFAULT_CATALOG, TENANT, LocalFleet, Node, link_nodes, run_crossflow, wait_until
+from local_fleet import TENANT, LocalFleet, Node, link_nodes, run_crossflow, wait_until
 
 FAST_CLOCK = os.environ | make_clock_environment("+600")
 
@@ -190,13 +190,8 @@ def test_revocation_from_a_slow_workstation_keeps_earlier_releases_valid(fleet: 
     run_crossflow("releases", "verify", "--store", fleet.store_directory, "--ca", fleet.directory / "keys/ca.crt")
 
 
-IS_NOT_REFUSED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="the journal has no commands")
-
-
-@pytest.mark.parametrize("is_withdrawal, has_later_epoch", [
-    (True, True), (True, False), pytest.param(False, False, marks=IS_NOT_REFUSED),
-    # The restart of a ground node starts no epoch in PostgreSQL.
-    pytest.param(False, True, marks=[IS_NOT_REFUSED] if DEFAULT_CATALOG == "postgres" else [])])
+@pytest.mark.parametrize("is_withdrawal", [False, True])
+@pytest.mark.parametrize("has_later_epoch", [False, True])
 def test_restored_catalog_sends_no_command_that_a_lost_one_has_overruled(
     fleet: LocalFleet, is_withdrawal: bool, has_later_epoch: bool
 ) -> None:

@@ -1,14 +1,18 @@
 """Stores are added, retired and lost while a fleet runs, and a rebuild still has every release."""
 
 import json
+import os
 import shutil
 import signal
+import subprocess
 
 import pytest
-from local_fleet import TENANT, LocalFleet, run_crossflow, wait_until
+from local_fleet import BINARY, TENANT, LocalFleet, run_crossflow, wait_until
 from minio_server import BUCKET
 from test_bucket_restore import list_keys, minio
 from test_catalog_recovery import Site
+from test_store_access import USER_ID, grant_access
+from test_store_access import pytestmark as needs_root
 from test_store_identity import (copy_store, list_released_ids, remove_catalog, run_store_command, send_file,
                                  wait_for_fault, wait_for_link, wait_for_receipt)
 from test_store_restore import assert_unresolved
@@ -240,3 +244,39 @@ def test_rebuild_names_the_damaged_entry_whose_file_it_omits(fleet):
     send_file(fleet, "new", "--wait")
     assert "omits the files" in run_releases(fleet, "store", "verify", "--ca", "keys/ca.crt").stderr
     assert str(entry) in rebuild_catalog(fleet)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a rebuild reads only the journal")
+def test_rebuild_from_a_damaged_journal_reports_the_file_that_it_omits(fleet):
+    start_chain(fleet, "scene").stop()
+    [entry] = fleet.store_directory.glob(".crossflow/journal/*/2")
+    entry.write_bytes(entry.read_bytes()[:-1])
+    warnings = rebuild_catalog(fleet)
+    assert f"{TENANT}/scene" in warnings + run_store_command(fleet.nodes["ground"], "lost").stdout
+
+
+@needs_root
+def test_tenant_that_names_a_retired_store_gets_the_later_releases(fleet):
+    ground = start_chain(fleet, "first")
+    fleet.directory.chmod(0o755)
+    added = add_directory(fleet, ground, "added")
+    shutil.copy(BINARY, fleet.directory)
+    for store in fleet.store_directory, added:
+        _, group_id = grant_access(fleet, store)
+    (fleet.directory / "home").mkdir()
+    os.chown(fleet.directory / "home", USER_ID, USER_ID)
+    listed_ids = []
+
+    def list_releases():
+        command = f"../{BINARY.name} releases list --json --store ../store --tenant {TENANT} --cursor cursor"
+        output = subprocess.run(command, shell=True, cwd=fleet.directory / "home", stdout=subprocess.PIPE, text=True,
+                                user=USER_ID, group=USER_ID, extra_groups=[group_id]).stdout
+        listed_ids.extend(json.loads(line)["file_id"] for line in output.splitlines())
+        return listed_ids
+
+    wait_until(list_releases)
+    shutil.rmtree(fleet.store_directory / TENANT / "first")
+    run_store_command(ground, "retire", "0")
+    send_file(fleet, "second", "--wait")
+    wait_until(lambda: len(list_releases()) > 1, timeout_s=20)
+    assert listed_ids == ["first", "second"]

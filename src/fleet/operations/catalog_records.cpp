@@ -7,8 +7,11 @@
 namespace crossflow {
 namespace {
 
-/// An empty, restored or promoted database has another incarnation until a ground node starts an epoch in it.
-constexpr char kIsAccepted[] = "EXISTS (SELECT 1 FROM catalog_state WHERE incarnation = get_incarnation())";
+/// An empty, restored or promoted database has another incarnation until a ground node starts an epoch in it. Its
+/// recovery can then replace the documents with their backup.
+constexpr char kIsAccepted[] =
+    "EXISTS (SELECT 1 FROM catalog_state WHERE incarnation = get_incarnation()"
+    " AND complete_history_id = get_history_id())";
 
 class CatalogRecords final : public RecordStore {
  public:

@@ -4,6 +4,7 @@
 #include <tuple>
 #include <utility>
 
+#include "ground/catalog/operations_backup.hpp"
 #include "ground/catalog/session_closer.hpp"
 #include "ground/database/schema.hpp"
 
@@ -200,8 +201,16 @@ Result<CatalogState> Recovery::open_catalog(const KnownStores& known, WallTime n
   if (state.is_recovered && !needs_epoch) return state;
 
   // Otherwise a superseded catalog would take the stores back.
-  const bool is_complete = state.is_complete && unknown_heads.empty();
+  std::atomic<bool> is_complete = state.is_complete && unknown_heads.empty();
   BatchResults checks = check_stores(state, unknown_heads, /*has_timeout=*/is_complete);
+  // A copy over the file, or the rollback of its volume, keeps the history's ID.
+  const auto check_backup = [&](std::size_t index) -> Result<> {
+    if (!is_complete) return {};
+    ASSIGN_OR_RETURN(const bool is_later, has_later_backup(database_, *locations_[index].store));
+    if (is_later) is_complete = false;
+    return {};
+  };
+  checks = visit_stores(state, check_backup, checks);
   if (Result<> result = checks.get_first_failure(); !result) {
     ASSIGN_OR_RETURN(const CatalogState checked_state, read_state());
     const bool may_skip = has_working_store(state, checks) && state.epoch > 0 && unknown_heads.empty();
@@ -267,9 +276,7 @@ Result<> Recovery::check_new_stores(const KnownStores& known, WallTime now) {
     return make_error(ErrorCode::Conflict,
                       "its catalog is {}, which is absent here, empty or another fleet's. All ground nodes must share "
                       "one catalog: on several machines, set store.catalog to a PostgreSQL URI. If that catalog is "
-                      "lost, restore its backup. Otherwise an adoption rebuilds it, without the commands and the state "
-                      "of deliveries, "
-                      "which then need --since",
+                      "lost, an adoption rebuilds it from the stores",
                       read_catalog_pointer(store).value_or(std::nullopt).value_or("unknown"));
   };
   const auto authorize_store = [&](std::size_t index) -> Result<> {
@@ -358,6 +365,7 @@ Result<> Recovery::finish_epoch(const CatalogState& state, BatchResults results)
   // Only now does the catalog have every claim that can exclude another.
   RETURN_IF_ERROR(run_step(
       [&](std::size_t index) { return close_earlier_sessions(database_, *locations_[index].store, state, index); }));
+  if (!state.is_complete) RETURN_IF_ERROR(restore_operations(database_, locations_, state));
   return write_in_epoch(
       database_, state.epoch,
       {{"UPDATE catalog_state SET is_recovered = 1, complete_history_id = get_history_id(), loss_epoch ="

@@ -21,7 +21,17 @@ CREATE TABLE IF NOT EXISTS usage_totals (
 
 CREATE INDEX IF NOT EXISTS unpublished_files ON files (tenant) WHERE outcome = 'unresolved' OR outcome = 'lost';
 
--- Part 2: state that no journal can rebuild.
+-- Part 2: state that no journal can rebuild. The stores have its backup (catalog/operations_backup.cpp, whose queries
+-- repeat the conditions of the indexes unsaved_*).
+
+CREATE TABLE IF NOT EXISTS backup_state (
+  singleton BIGINT PRIMARY KEY CHECK (singleton = 1),
+  last_number BIGINT NOT NULL,          -- This catalog has what the records up to this claim number hold.
+  snapshot_number BIGINT NOT NULL,
+  snapshot_hash TEXT NOT NULL,
+  layout TEXT NOT NULL                  -- The stores that had left or been adopted when each backup_stamp was last reset.
+);
+INSERT INTO backup_state VALUES (1, 0, 0, '', '') ON CONFLICT DO NOTHING;
 
 CREATE TABLE IF NOT EXISTS delivery_tenants (
   tenant TEXT PRIMARY KEY,
@@ -46,8 +56,11 @@ CREATE TABLE IF NOT EXISTS deliveries (
   path TEXT NOT NULL,
   handle TEXT NOT NULL,
   location TEXT,                        -- Where the file was last announced. NULL until then.
+  backup_stamp BIGINT NOT NULL DEFAULT 0,
   PRIMARY KEY (tenant, sequence)
 ) /* WITHOUT ROWID */;
+CREATE INDEX IF NOT EXISTS unsaved_deliveries ON deliveries (tenant, sequence)
+  WHERE backup_stamp <> repetition_count * 4 + CASE WHEN queue IS NULL THEN 3 WHEN queue = 'removal' THEN 2 ELSE 1 END;
 CREATE INDEX IF NOT EXISTS delivery_queues ON deliveries (tenant, queue, store_id, size_class, ready_time, sequence)
   WHERE queue IS NOT NULL;
 CREATE INDEX IF NOT EXISTS product_members ON deliveries (tenant, product) WHERE product <> '';
@@ -60,8 +73,11 @@ CREATE TABLE IF NOT EXISTS delivery_products (
   checked_count BIGINT NOT NULL,        -- An arrival_count at which the product was incomplete.
   last_release_time BIGINT NOT NULL,
   event TEXT NOT NULL CHECK (event IN ('none', 'incomplete', 'completed')),
+  backup_stamp BIGINT NOT NULL DEFAULT 0,
   PRIMARY KEY (tenant, product)
 );
+CREATE INDEX IF NOT EXISTS unsaved_products ON delivery_products (tenant, product)
+  WHERE backup_stamp <> arrival_count * 4 + CASE event WHEN 'completed' THEN 3 WHEN 'incomplete' THEN 2 ELSE 1 END;
 CREATE INDEX IF NOT EXISTS completable_products ON delivery_products (tenant, product)
   WHERE event <> 'completed' AND arrival_count >= file_count AND arrival_count > checked_count;
 CREATE INDEX IF NOT EXISTS open_products ON delivery_products (tenant, last_release_time, product) WHERE event = 'none';
@@ -71,8 +87,10 @@ CREATE TABLE IF NOT EXISTS entitlements (
   ground_node TEXT NOT NULL,
   nonce BIGINT NOT NULL,                -- Each process has rows of its own.
   record TEXT NOT NULL,                 -- As EntitlementGroups::encode_record() writes it.
+  backup_stamp BIGINT NOT NULL DEFAULT 0,
   PRIMARY KEY (slot_number, ground_node, nonce)
 );
+CREATE INDEX IF NOT EXISTS unsaved_entitlements ON entitlements (slot_number) WHERE backup_stamp <> 1;
 
 -- The logs of commands and policy, uploads for satellites, telemetry, and the mount points of destinations.
 CREATE TABLE IF NOT EXISTS documents (name TEXT PRIMARY KEY, body BYTEA NOT NULL);

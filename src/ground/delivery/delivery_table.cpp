@@ -23,7 +23,7 @@ std::string make_insertion(std::string_view condition) {
   return fmt::format(
       "INSERT INTO deliveries SELECT files.tenant, sequence, file_id, product, store_id, {}, 'new', 0, 'waiting', 0, "
       "'', '', '',"
-      " NULL FROM releases JOIN files ON files.file_number = releases.file_number WHERE {} ON CONFLICT DO NOTHING",
+      " NULL, 0 FROM releases JOIN files ON files.file_number = releases.file_number WHERE {} ON CONFLICT DO NOTHING",
       format_size_class("files.size"), condition);
 }
 

@@ -12,7 +12,7 @@ std::optional<Statement> make_arrival_statement(const LedgerRecord& record) {
   const std::optional<Product> product = find_product(*record.release);
   if (!product) return std::nullopt;
   return Statement{
-      "INSERT INTO delivery_products AS old VALUES ($1, $2, $3, 1, 0, $4, 'none') ON CONFLICT (tenant, product) DO "
+      "INSERT INTO delivery_products AS old VALUES ($1, $2, $3, 1, 0, $4, 'none', 0) ON CONFLICT (tenant, product) DO "
       "UPDATE"
       " SET arrival_count = old.arrival_count + 1, file_count = CASE WHEN old.file_count > $3 THEN old.file_count ELSE "
       "$3 END,"

@@ -148,7 +148,7 @@ void EntitlementWriter::add_sample(const EntitlementSample& sample, WallTime tim
   groups_.add_sample(node_name_, sample, time_s);
   if (std::ranges::all_of(sample, [](const GroupEntitlements& group) { return group.bytes.empty(); })) return;
   unwritten_rows_[nonce_] = {
-      "INSERT INTO entitlements VALUES ($1, $2, $3, $4)"
+      "INSERT INTO entitlements VALUES ($1, $2, $3, $4, 0)"
       " ON CONFLICT (slot_number, ground_node, nonce) DO UPDATE SET record = $4",
       {slot_number_, node_name_, nonce_, groups_.encode_record()}};
 }

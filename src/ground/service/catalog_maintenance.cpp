@@ -5,6 +5,7 @@
 
 #include "base/crypto/secure_random.hpp"
 #include "daemon/runtime/log.hpp"
+#include "ground/catalog/operations_backup.hpp"
 #include "ground/queries/exported_log.hpp"
 #include "ground/queries/release_index.hpp"
 #include "ground/queries/usage_query.hpp"
@@ -15,6 +16,7 @@ namespace {
 constexpr Duration kIndexInterval = 2s;
 /// A query reads this many releases of a tenant in about a millisecond.
 constexpr std::size_t kMinIndexedCount = 256;
+constexpr Duration kBackupInterval = 1s;
 constexpr Duration kStopTimeout = 3s;
 
 }  // namespace
@@ -70,6 +72,22 @@ struct CatalogMaintenance::State {
     changed.notify_all();
   }
 
+  void run_backup() {
+    OperationsBackup backup(database);
+    std::string last_message;
+    std::unique_lock lock(mutex);
+    for (bool is_last = false, has_more = false; !is_last;) {
+      is_last = changed.wait_for(lock, has_more ? 0s : kBackupInterval, [&] { return is_stopping; });
+      lock.unlock();
+      const Result<bool> result = backup.save_changes(WallTime::clock::now());
+      has_more = result == true;
+      report_result("catalog_backup_failed", result.map([](bool) {}), last_message);
+      lock.lock();
+    }
+    --thread_count;
+    changed.notify_all();
+  }
+
   void run_entitlement_writer(const std::string& node_name) {
     EntitlementWriter writer(node_name, draw_secure_seed());
     std::string last_message;
@@ -92,13 +110,14 @@ struct CatalogMaintenance::State {
   std::condition_variable changed;
   std::vector<std::pair<EntitlementSample, WallTime>> samples;
   bool is_stopping = false;
-  int thread_count = 3;
+  int thread_count = 4;
 };
 
 CatalogMaintenance::CatalogMaintenance(std::shared_ptr<Database> database, std::string node_name)
     : state_(new State{std::move(database)}) {
   std::thread(&State::run_indexer, state_).detach();
   std::thread(&State::run_log_exporter, state_).detach();
+  std::thread(&State::run_backup, state_).detach();
   std::thread(&State::run_entitlement_writer, state_, std::move(node_name)).detach();
 }
 

@@ -1,5 +1,5 @@
-// What a ground node writes in the background: the indexes of queries, the exported logs, and the tenants'
-// entitlements.
+// What a ground node writes in the background: the indexes of queries, the exported logs, the tenants'
+// entitlements, and the backup of the catalog.
 #pragma once
 
 #include <memory>

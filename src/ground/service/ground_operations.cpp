@@ -1,3 +1,5 @@
+#include "daemon/runtime/log.hpp"
+#include "ground/catalog/operations_backup.hpp"
 #include "ground/service/ground_operations.hpp"
 
 #include <nlohmann/json.hpp>
@@ -225,6 +227,9 @@ struct GroundOperations::State {
   Result<HttpResponse> log_policy_change(const HttpRequest& request) {
     ASSIGN_OR_RETURN(const std::vector<Bytes> documents, read_documents(request.body));
     RETURN_IF_ERROR(policy_publisher.publish_documents(documents));
+    // This machine may have the only catalog, and no link. The change is in force even if no store takes it.
+    if (const Result<> result = OperationsBackup(stores.get_database()).save_documents(); !result)
+      log_event(LogLevel::Warning, "catalog_backup_failed", {{"error", result.error().message}});
     return make_json_response("{\"is_published\":true}\n");
   }
 

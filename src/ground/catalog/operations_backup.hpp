@@ -1,0 +1,39 @@
+// Keeps in the stores what their journals lack: commands, policy, deliveries and entitlements
+// (journal/catalog-second-review.md). Each record has a number that its catalog has committed before, so a record with
+// a higher number than the catalog's last one holds transactions that the catalog has lost.
+#pragma once
+
+#include <future>
+
+#include "ground/catalog/store_table.hpp"
+
+namespace crossflow {
+
+/// Blocking, for one thread at a time. Any number of processes may run it.
+class OperationsBackup {
+ public:
+  explicit OperationsBackup(std::shared_ptr<Database> database) : database_(std::move(database)) {}
+
+  /// Writes the changes since the last backup to the first active store that works. Returns true if more remain.
+  Result<bool> save_changes(WallTime now);
+  /// After a success, a store has the commands and the policy that the recovered catalog had at the call.
+  Result<> save_documents();
+
+ private:
+  struct Target {
+    std::shared_ptr<BlobStore> store;
+    std::future<Result<bool>> call;  ///< Valid after a timeout, until the call has returned.
+  };
+
+  Result<bool> save_to_store(const CatalogState& state, const StoreRow& row, WallTime now);
+
+  const std::shared_ptr<Database> database_;
+  std::map<std::string, Target> targets_;  // By location.
+};
+
+/// Returns whether `store` has a backup of transactions that the catalog lacks.
+Result<bool> has_later_backup(Database& database, BlobStore& store);
+/// Applies those backups of all stores in service. It must follow the import of their journals. Idempotent.
+Result<> restore_operations(Database& database, const StoreTable& locations, const CatalogState& state);
+
+}  // namespace crossflow

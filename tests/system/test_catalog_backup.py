@@ -1,0 +1,160 @@
+"""The stores keep the commands, policy, deliveries and entitlements of a catalog that is lost with its machine."""
+
+import shutil
+import signal
+from contextlib import ExitStack
+
+import pytest
+from catalog_access import (adopt_store, back_up_catalog, find_sqlite_path, read_documents, remove_catalog,
+                            restore_catalog, run_sql)
+from fleet_operator import configure_commanded_fleet, start_commanded_fleet
+from local_fleet import TENANT, run_crossflow, wait_until
+from postgres_server import PostgresServer
+from test_command_persistence import get_weights, publish_change
+from test_store_changes import add_directory
+from test_store_identity import run_store_command, wait_for_fault, wait_for_link
+from test_tenant_delivery import TenantFixture, read_tree, webhook
+
+__all__ = ["webhook"]
+
+
+@pytest.fixture(params=["sqlite", "postgres"])
+def catalog_fleet(fleet, request):
+    with ExitStack() as cleanup:
+        fleet.catalog = cleanup.enter_context(PostgresServer()).uri if request.param == "postgres" else "sqlite"
+        yield fleet
+        fleet.nodes["ground"].stop()
+
+
+@pytest.fixture
+def site(catalog_fleet):
+    return TenantFixture(catalog_fleet)
+
+
+def lose_machine(fleet, signal_number=signal.SIGTERM):
+    fleet.nodes["ground"].stop(signal_number)
+    remove_catalog(fleet)
+    shutil.rmtree(fleet.directory / "ground")
+
+
+def test_policy_and_revocation_outlive_the_only_machine_that_had_them(catalog_fleet):
+    fleet = catalog_fleet
+    source, ground = fleet.add_chain(), fleet.nodes["ground"]
+    run_crossflow("keys", "issue", "--keys", fleet.directory / "keys", "--role", "station", "stolen")
+    ground.start()
+    publish_change(fleet, ground, "policy", "set", TENANT, "--weight", "7")
+    keys = shutil.copytree(fleet.directory / "keys", fleet.directory / "operator-keys")  # It changes ca.crt.
+    run_crossflow("keys", "revoke", "stolen", "--keys", keys, "--socket", ground.socket_path)
+    lose_machine(fleet, signal.SIGKILL)
+    for name in "source", "station":
+        fleet.nodes[name].start()
+    adopt_store(fleet)
+    wait_until(lambda: get_weights(source)[TENANT] == 7, timeout_s=20)
+    assert "stolen" in source.send_request("GET", "/v1/fleet").text
+
+
+def test_waiting_commands_and_their_upload_outlive_the_machine(catalog_fleet):
+    fleet = catalog_fleet
+    operator = start_commanded_fleet(fleet)
+    fleet.nodes["source"].stop()
+    content = bytes(range(256)) * 20_000  # Two blocks.
+    (fleet.directory / "table").write_bytes(content)
+    command_ids = [operator.queue_command("upload", fleet.directory / "table", "source"),
+                   operator.queue_command("set", "source", "log.level=debug")]
+    lose_machine(fleet)
+    adopt_store(fleet)
+    fleet.start_nodes()
+    wait_until(lambda: all(operator.get_command(id).get("state") == "succeeded" for id in command_ids))
+    assert (fleet.directory / "source-uploads/table").read_bytes() == content
+
+
+@pytest.mark.parametrize("fault", ["loss", "restore", "loss after a retirement"])
+def test_delivery_repeats_no_file_and_omits_none(site, webhook, fault):
+    fleet, arguments = site.fleet, ["deliver", "--to", "inbox", *webhook.options]
+    site.send_file("early")
+    back_up_catalog(fleet)
+    site.send_file("removed")
+    start_time = site.read_json("releases", "list")[1]["release_time"]
+    assert site.run_releases(*arguments, "--since", start_time, "--remove-after", "0s") == ["removed"]
+    site.source.send_files("--wait", "--product", "order", "--file-id", "member", "--name", "member", "-", input="x")
+    site.send_file("rejected")
+    webhook.statuses["rejected"] = 500
+    site.run_releases(*arguments, exit_code=1)
+    (site.inbox / "removed").unlink()
+    shutil.rmtree(site.inbox / "order")
+    run_sql(fleet, "INSERT INTO entitlements (slot_number, ground_node, nonce, record)"
+                   " VALUES (1, 'node', 2, 'satellites \n')")
+    is_retired = fault == "loss after a retirement"
+    if is_retired:
+        wait_until(lambda: run_sql(fleet, "SELECT backup_stamp FROM entitlements WHERE slot_number = 1") == ["1"])
+        added = add_directory(fleet, site.ground, "added")
+        shutil.rmtree(fleet.store_directory / TENANT)
+        run_store_command(site.ground, "retire", "0")
+        shutil.rmtree(fleet.store_directory / ".crossflow/backups")
+        site.ground.settings["store"]["locations"].append(added)
+    site.send_file("waiting")
+    if fault == "restore":
+        site.ground.stop()
+        restore_catalog(fleet)
+    else:
+        lose_machine(fleet)
+    adopt_store(fleet)
+    webhook.events.clear()
+    webhook.statuses.clear()
+    assert sorted(site.run_releases(*arguments, "--remove-after", "0s")) == ["rejected", "waiting"]
+    assert sorted(event["data"]["file_id"] for event in webhook.events) == ["rejected", "waiting"]
+    assert read_tree(site.inbox) == {"rejected": "rejected", "waiting": "waiting"}
+    assert [path.name for path in site.directory.glob(f"*/{TENANT}/*")] == ([] if is_retired else ["early"])
+    assert run_sql(fleet, "SELECT length(record) FROM entitlements WHERE slot_number = 1") == ["12"]
+
+
+def test_delivery_of_a_lost_release_does_not_count_for_the_next_one_with_its_id(site):
+    site.send_file("scene")
+    assert site.run_releases("deliver", "--to", "inbox") == ["scene"]
+    site.ground.stop()
+    (site.inbox / "scene").unlink()
+    shutil.rmtree(site.fleet.store_directory / TENANT / "scene")
+    run_sql(site.fleet, "UPDATE files SET outcome = 'unresolved'")
+    site.ground.start()
+    wait_for_fault(site.ground, "cannot tell")
+    run_store_command(site.ground, "resolve", "--as", "lost", f"{TENANT}/scene")
+    site.send_file("scene")
+    lose_machine(site.fleet)
+    adopt_store(site.fleet)
+    assert site.run_releases("deliver", "--to", "inbox", "--remove-after", "0s") == ["scene"]
+    assert read_tree(site.inbox) == {"scene": "scene"}
+
+
+def test_rollback_of_the_catalogs_volume_loses_no_command(fleet):
+    fleet.catalog = "sqlite"
+    configure_commanded_fleet(fleet)
+    operator = start_commanded_fleet(fleet)
+    fleet.nodes["source"].stop()
+    operator.queue_command("set", "source", "log.level=debug")
+    operator.ground.process.send_signal(signal.SIGSTOP)
+    path = find_sqlite_path(fleet)
+    images = {file: file.read_bytes() for file in path.parent.glob(path.name + "*")}
+    operator.ground.process.send_signal(signal.SIGCONT)
+    publish_change(fleet, operator.ground, "policy", "set", TENANT, "--weight", "7")
+    documents = read_documents(fleet, "commands/policy")
+    operator.ground.stop()
+    for file, image in images.items():
+        file.write_bytes(image)  # It keeps its inode.
+    operator.ground.start()
+    wait_until(lambda: read_documents(fleet, "commands/policy") == documents, timeout_s=20)
+
+
+def test_damaged_backup_is_named_and_stops_the_rebuild_until_its_removal(fleet):
+    fleet.catalog = "sqlite"
+    fleet.add_chain()
+    fleet.start_nodes()
+    ground = fleet.nodes["ground"]
+    publish_change(fleet, ground, "policy", "set", TENANT, "--weight", "7")
+    lose_machine(fleet)
+    [snapshot] = fleet.store_directory.glob(".crossflow/backups/snapshots/*")
+    snapshot.write_bytes(snapshot.read_bytes()[:-1])
+    ground.start()
+    wait_for_link(ground)
+    assert f"{snapshot} is missing or damaged" in ground.send_request("POST", "/v1/stores/adopt").text
+    snapshot.unlink()
+    wait_until(lambda: not ground.get_faults())
