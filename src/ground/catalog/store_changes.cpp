@@ -27,6 +27,20 @@ void add_upload_removal(std::size_t store_index, Statements& statements) {
   statements.push_back({"DELETE FROM uploads WHERE store_id = $1", {store_index}});
 }
 
+/// Otherwise a tenant that names the retired store would see no new release, and no error.
+Result<> redirect_exported_logs(Database& database, BlobStore& store, const CatalogState& state, std::size_t index) {
+  std::optional<EntryName> latest_entry;
+  if (!check_store(database, store, state.stores[index], latest_entry)) return {};  // It has been removed.
+  const auto successor = std::ranges::find_if(state.stores, &StoreRow::is_in_service);
+  ASSIGN_OR_RETURN(const auto tenants, store.list_entries(std::string(kExportedLogArea)));
+  for (const std::string& tenant : tenants) {
+    if (!validate_tenant_name(tenant)) continue;
+    RETURN_IF_ERROR(
+        store.replace_record(fmt::format("{}/{}/{}", kExportedLogArea, tenant, kLogSuccessorName), successor->location));
+  }
+  return {};
+}
+
 }  // namespace
 
 Result<CatalogState> Recovery::change_store(CatalogState state, const StoreRow& row, const KnownStores& known,
@@ -115,11 +129,12 @@ Result<Retirement> Recovery::retire_store(std::size_t store_index, bool is_lost,
     row.use = StoreUse::Lost;
     ASSIGN_OR_RETURN(state, change_store(state, row, known, now, statements));
   }
+  BlobStore& store = *locations_[store_index].store;
+  if (row.use == StoreUse::Retired) RETURN_IF_ERROR(redirect_exported_logs(database_, store, state, store_index));
   if (!row.is_in_service()) return write_archives(successor_index).map([&] { return Retirement{row.use}; });
 
   RETURN_IF_ERROR(checks[store_index]);
   const bool was_active = std::exchange(row.use, StoreUse::Draining) == StoreUse::Active;
-  BlobStore& store = *locations_[store_index].store;
   ASSIGN_OR_RETURN(Retirement retirement, count_remaining_files(database_, store, row));
   // The new epoch also closes the store's sessions, after which only an upload can add a file.
   if (was_active || retirement.is_empty()) {
@@ -136,9 +151,8 @@ Result<Retirement> Recovery::retire_store(std::size_t store_index, bool is_lost,
                      "0 OR session_id > $2))",
                      {store_index, state.epoch << kSessionSequenceBits}));
   row.use = StoreUse::Retired;
-  return change_store(state, row, known, now, std::move(statements)).map([](const CatalogState&) {
-    return Retirement{StoreUse::Retired};
-  });
+  ASSIGN_OR_RETURN(state, change_store(state, row, known, now, std::move(statements)));
+  return redirect_exported_logs(database_, store, state, store_index).map([] { return Retirement{StoreUse::Retired}; });
 }
 
 }  // namespace crossflow

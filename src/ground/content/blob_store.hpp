@@ -10,6 +10,9 @@ struct S3Settings;
 inline constexpr const char* kFormatKey = "format";
 inline constexpr std::string_view kJournalArea = "journal";
 inline constexpr std::string_view kArchiveArea = "archives";
+inline constexpr std::string_view kExportedLogArea = "log";
+/// In a tenant's exported log in a retired store, the record with the location of the store that continues it.
+inline constexpr std::string_view kLogSuccessorName = "successor";
 
 /// The content that one proposal offers. In a directory it is a directory with the file, which one rename publishes.
 struct Blob {

@@ -8,7 +8,6 @@
 
 namespace crossflow {
 
-inline constexpr std::string_view kExportedLogArea = "log";
 inline constexpr std::int64_t kExportedPageSize = 128;
 /// The shortest pause between two passes of an exporter.
 inline constexpr Duration kLogExportInterval = 250ms;

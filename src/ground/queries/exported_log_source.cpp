@@ -2,6 +2,7 @@
 #include <unordered_map>
 
 #include "base/naming/s3_scheme.hpp"
+#include "ground/catalog/catalog_state.hpp"
 #include "ground/catalog/journal.hpp"
 #include "ground/queries/cursor_text.hpp"
 #include "ground/queries/exported_log.hpp"
@@ -56,8 +57,20 @@ class ExportedLogSource final : public ReleaseSource {
   }
 
  private:
+  /// The log of a retired store is complete, but gets no new release.
+  Result<> follow_successors() {
+    for (std::size_t count = 0; count < kMaxStoreCount; ++count) {
+      // A bucket may deny the read of an absent key.
+      const auto location = store_->read_record(get_exported_key(tenant_, kLogSuccessorName)).value_or(std::nullopt);
+      if (!location) break;
+      ASSIGN_OR_RETURN(store_, open_blob_store(*location, {}));
+    }
+    return {};
+  }
+
   /// Fails with Unavailable while the log is incomplete.
   Result<> read_head() {
+    RETURN_IF_ERROR(follow_successors());
     const std::string key = get_exported_key(tenant_, "head");
     auto text = store_->read_record(key);
     // A bucket denies the read of an absent key to a user whose listings are limited to a prefix.
@@ -230,7 +243,7 @@ class ExportedLogSource final : public ReleaseSource {
     return page;
   }
 
-  const std::unique_ptr<BlobStore> store_;
+  std::unique_ptr<BlobStore> store_;
   const std::string tenant_;
   CatalogReader::StoreLocations locations_;
   const TimePoint start_time_;  // TimePoint::min() if no call waits.
