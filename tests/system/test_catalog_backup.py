@@ -61,7 +61,7 @@ def test_waiting_commands_and_their_upload_outlive_the_machine(catalog_fleet):
     (fleet.directory / "table").write_bytes(content)
     command_ids = [operator.queue_command("upload", fleet.directory / "table", "source"),
                    operator.queue_command("set", "source", "log.level=debug")]
-    lose_machine(fleet)
+    lose_machine(fleet, signal.SIGKILL)
     adopt_store(fleet)
     fleet.start_nodes()
     wait_until(lambda: all(operator.get_command(id).get("state") == "succeeded" for id in command_ids))

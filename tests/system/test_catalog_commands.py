@@ -191,6 +191,7 @@ def test_restore_of_a_backup_repeats_later_deliveries_and_omits_nothing(site, we
     (site.inbox / "after").unlink()
 
     site.ground.stop()
+    shutil.rmtree(site.directory / "store/.crossflow/backups")  # As for a delivery in the last second.
     if site.postgres:
         options = "--clean", "--if-exists", "--single-transaction", "--dbname", site.postgres.uri
         site.postgres.run_program("pg_restore", *options, "catalog.dump")

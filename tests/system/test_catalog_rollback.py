@@ -80,10 +80,11 @@ def test_full_catalog_volume_only_delays_files(fleet):
         with site.run_load():
             with suppress(OSError):
                 (volume / "filler").write_bytes(bytes(96 << 20))
-            site.wait_for_fault(site.grounds[0], "full")
+            wait_until(lambda: any("full" in str(ground.read_log_events("store_errors")) for ground in site.grounds))
             site.stop_grounds()
             fleet.start_nodes()
-            site.wait_for_fault(site.grounds[0], str(volume))
+            submitted_count = site.file_count
+            wait_until(lambda: site.file_count > submitted_count + 100)
             (volume / "filler").unlink()
     finally:
         subprocess.run(["umount", "--lazy", volume], check=True)

@@ -202,13 +202,18 @@ def test_restored_catalog_sends_no_command_that_a_lost_one_has_overruled(
     if has_later_epoch:
         operator.ground.stop()
         operator.ground.start()
-    operator.run_command(*(["withdraw", command_id] if is_withdrawal else ["set", "source", "log.level=", "--no-wait"]))
+    if is_withdrawal:
+        operator.run_command("withdraw", command_id)
+    last_id = command_id if is_withdrawal else operator.queue_command("set", "source", "log.level=")
     operator.run_command("logs", "relay-0")  # The other nodes learn how far the store has advanced.
     operator.ground.stop()
     restore_catalog(fleet)
     fleet.start_nodes()
-    wait_until(lambda: "store" in operator.ground.get_faults() or operator.get_command(command_id).get("finished_time"))
-    assert operator.get_command(command_id).get("state") != "succeeded"
+    wait_until(lambda: "store" in operator.ground.get_faults() or operator.get_command(last_id).get("finished_time"))
+    if is_withdrawal or "store" in operator.ground.get_faults():
+        assert operator.get_command(command_id).get("state") != "succeeded"
+    else:  # Both run in their order, as without the restore.
+        assert operator.get_command(last_id)["state"] == "succeeded"
 
 
 def test_command_of_an_outage_reaches_the_journal_so_that_a_restore_is_refused(fleet: LocalFleet) -> None:

@@ -25,7 +25,8 @@ constexpr std::size_t kPageRowCount = 10'000;
 constexpr Duration kStoreTimeout = 3s;
 
 /// Satellites repeat their telemetry, and a backup must not keep the stream keys that the fleet has retired.
-constexpr char kIsSaved[] = "(name LIKE 'commands/%' AND name NOT LIKE 'commands/telemetry%' OR name LIKE 'delivery-%')";
+constexpr char kIsSaved[] =
+    "(name LIKE 'commands/%' AND name NOT LIKE 'commands/telemetry%' OR name LIKE 'delivery-%')";
 /// These documents are large, and never change.
 constexpr char kIsUpload[] = "name LIKE 'commands/uploads%'";
 
@@ -35,7 +36,7 @@ struct TableBackup {
   std::vector<std::string_view> key_columns;
   std::string_view stamp;
   std::string_view saved_columns;
-  std::string_view source;                    ///< $2 is the first slot of entitlements that may still change.
+  std::string_view source;                      ///< $2 is the first slot of entitlements that may still change.
   std::vector<const char*> restore_statements;  ///< Their parameters are the stamp, and then `saved_columns`.
 };
 
@@ -161,7 +162,8 @@ Result<> write_snapshot(Database& database, BlobStore& store, std::uint64_t numb
       RETURN_IF_ERROR(store.remove_record(fmt::format("{}/{}", kSnapshotArea, earlier_number)));
   }
   // A later snapshot that is being written may need one of them.
-  ASSIGN_OR_RETURN(const auto rows, database.read_rows({"SELECT 1 FROM backup_state WHERE last_number = $1", {number}}));
+  ASSIGN_OR_RETURN(const auto rows,
+                   database.read_rows({"SELECT 1 FROM backup_state WHERE last_number = $1", {number}}));
   for (const std::string& hash : rows.empty() ? std::set<std::string>() : unused_hashes)
     RETURN_IF_ERROR(store.remove_record(fmt::format("{}/{}", kUploadArea, hash)));
   return {};
@@ -225,12 +227,12 @@ Result<bool> write_backup(Database& database, BlobStore& store, const CatalogSta
   std::optional<EntryName> latest_entry;
   RETURN_IF_ERROR(check_store(database, store, store_row, latest_entry));
   // The assertion makes a higher number mean a later read. Each of the two records takes one number.
-  const TransactionResult allocation = database.run_write(
-      {make_epoch_assertion(state.epoch),
-       make_assertion("SELECT last_number = $1 FROM backup_state", {backup_state[0]}),
-       {"UPDATE catalog_state SET claim_number = claim_number + 2"},
-       {"UPDATE backup_state SET last_number = (SELECT claim_number FROM catalog_state)"},
-       {"SELECT last_number FROM backup_state"}});
+  const TransactionResult allocation =
+      database.run_write({make_epoch_assertion(state.epoch),
+                          make_assertion("SELECT last_number = $1 FROM backup_state", {backup_state[0]}),
+                          {"UPDATE catalog_state SET claim_number = claim_number + 2"},
+                          {"UPDATE backup_state SET last_number = (SELECT claim_number FROM catalog_state)"},
+                          {"SELECT last_number FROM backup_state"}});
   if (!allocation && allocation.error().code == ErrorCode::Conflict) return true;  // Another process was first.
   RETURN_IF_ERROR(allocation);
   const std::uint64_t number = allocation->back().rows.at(0)[0].get_unsigned();
@@ -327,6 +329,7 @@ Result<Statements> read_change_statements(const StoredRecord& record) {
 }  // namespace
 
 Result<bool> OperationsBackup::save_changes(WallTime now) {
+  const std::lock_guard lock(mutex_);
   if (!check_schema(*database_)) return false;  // The node reports that.
   ASSIGN_OR_RETURN(const CatalogState state, read_catalog_state(*database_));
   if (!state.is_recovered || !state.has_same_incarnation) return false;
@@ -371,7 +374,8 @@ Result<bool> has_later_backup(Database& database, BlobStore& store) {
   RETURN_IF_ERROR(
       read_last_number(database).and_then([&](std::uint64_t number) { return list_records(store, number, records); }));
   // Another process may have written one meanwhile.
-  return read_last_number(database).map([&](std::uint64_t number) { return records.upper_bound(number) != records.end(); });
+  return read_last_number(database).map(
+      [&](std::uint64_t number) { return records.upper_bound(number) != records.end(); });
 }
 
 Result<> restore_operations(Database& database, const StoreTable& locations, const CatalogState& state) {

@@ -9,7 +9,7 @@
 
 namespace crossflow {
 
-/// Blocking, for one thread at a time. Any number of processes may run it.
+/// Blocking and thread-safe. Any number of processes may run it.
 class OperationsBackup {
  public:
   explicit OperationsBackup(std::shared_ptr<Database> database) : database_(std::move(database)) {}
@@ -28,6 +28,7 @@ class OperationsBackup {
   Result<bool> save_to_store(const CatalogState& state, const StoreRow& row, WallTime now);
 
   const std::shared_ptr<Database> database_;
+  std::mutex mutex_;                       // Held during a backup.
   std::map<std::string, Target> targets_;  // By location.
 };
 

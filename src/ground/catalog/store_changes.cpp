@@ -35,8 +35,8 @@ Result<> redirect_exported_logs(Database& database, BlobStore& store, const Cata
   ASSIGN_OR_RETURN(const auto tenants, store.list_entries(std::string(kExportedLogArea)));
   for (const std::string& tenant : tenants) {
     if (!validate_tenant_name(tenant)) continue;
-    RETURN_IF_ERROR(
-        store.replace_record(fmt::format("{}/{}/{}", kExportedLogArea, tenant, kLogSuccessorName), successor->location));
+    RETURN_IF_ERROR(store.replace_record(fmt::format("{}/{}/{}", kExportedLogArea, tenant, kLogSuccessorName),
+                                         successor->location));
   }
   return {};
 }

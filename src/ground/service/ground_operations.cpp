@@ -1,5 +1,3 @@
-#include "daemon/runtime/log.hpp"
-#include "ground/catalog/operations_backup.hpp"
 #include "ground/service/ground_operations.hpp"
 
 #include <nlohmann/json.hpp>
@@ -13,11 +11,13 @@
 #include "daemon/process/metrics.hpp"
 #include "daemon/process/operations_environment.hpp"
 #include "daemon/runtime/clock.hpp"
+#include "daemon/runtime/log.hpp"
 #include "daemon/runtime/task_queue.hpp"
 #include "fleet/agent/fleet_agent.hpp"
 #include "fleet/documents/signed_document.hpp"
 #include "fleet/operations/command_queue.hpp"
 #include "fleet/operations/operations_json.hpp"
+#include "ground/catalog/operations_backup.hpp"
 #include "ground/queries/release_api.hpp"
 #include "ground/service/catalog_maintenance.hpp"
 #include "ground/service/fleet_metrics.hpp"
@@ -72,6 +72,7 @@ struct GroundOperations::State {
   FleetAgent& agent;
   GroundRecords ground_records{stores.get_database(), stores.get_store()};
   CatalogMaintenance maintenance{stores.get_database(), std::to_string(environment.credentials.get_identity().id)};
+  OperationsBackup backup{stores.get_database()};
   StoreCaller store_caller{tasks, environment.executor};
   WallClock wall_clock = read_wall_clock();
   FleetTable table{environment, wall_clock, TimePoint::clock::now()};
@@ -82,6 +83,12 @@ struct GroundOperations::State {
   CommandQueue queue{environment, access_store, std::bind_front(cancel_in_ledger, std::ref(stores)), wall_clock};
   std::set<std::uint64_t> unrecorded_ids;  // The submitted commands that may lack a history event.
   bool is_recording_event = false;
+
+  /// This machine may have the only catalog. A logged change is in force even if no store takes it.
+  void back_up_documents() {
+    if (const Result<> result = backup.save_documents(); !result)
+      log_event(LogLevel::Warning, "catalog_backup_failed", {{"error", result.error().message}});
+  }
 
   /// Catches up with the other ground nodes.
   Result<> synchronize_log() {
@@ -227,9 +234,7 @@ struct GroundOperations::State {
   Result<HttpResponse> log_policy_change(const HttpRequest& request) {
     ASSIGN_OR_RETURN(const std::vector<Bytes> documents, read_documents(request.body));
     RETURN_IF_ERROR(policy_publisher.publish_documents(documents));
-    // This machine may have the only catalog, and no link. The change is in force even if no store takes it.
-    if (const Result<> result = OperationsBackup(stores.get_database()).save_documents(); !result)
-      log_event(LogLevel::Warning, "catalog_backup_failed", {{"error", result.error().message}});
+    back_up_documents();
     return make_json_response("{\"is_published\":true}\n");
   }
 
@@ -262,6 +267,7 @@ struct GroundOperations::State {
       const std::uint64_t id = accepted.back().command.id;
       if (!accepted.back().is_confirmed() || !store_caller.run_call(make_history_call("command", id)))
         tasks.post_task([this, id](TimePoint /*now*/) { unrecorded_ids.insert(id); });
+      if (accepted.back().is_confirmed()) back_up_documents();
     }
     return make_json_response(encode_commands(accepted));
   }

@@ -347,8 +347,9 @@ Result<> convert_fleet_records(const LegacyStore& first_store, const StatementSi
     for (const auto& [key, slot] : slots) lines[key.second] += slot.format_line(key.first);
     // A group without satellites adds to those of the upgraded nodes.
     for (const auto& [slot_number, text] : lines) {
-      RETURN_IF_ERROR(add_statement({"INSERT INTO entitlements VALUES ($1, 'migration', 0, $2, 0) ON CONFLICT DO NOTHING",
-                                     {slot_number, "satellites \n" + text}}));
+      RETURN_IF_ERROR(
+          add_statement({"INSERT INTO entitlements VALUES ($1, 'migration', 0, $2, 0) ON CONFLICT DO NOTHING",
+                         {slot_number, "satellites \n" + text}}));
     }
   }
   return {};
