@@ -94,8 +94,7 @@ and two nodes that each lacked the other's store moved one upload back and forth
 
 ## What remains
 
-1. **A machine that loses its catalog without a backup loses commands and delivery state,** which 0.3.0 kept in the store. Deliveries then need `--since`. Either back the SQLite file up by default, or archive
-   each tenant's delivered file IDs; a cursor does not do, because a rebuild renumbers the log.
+1. The stores now have [a backup of the commands and deliveries](catalog-second-review.md).
 2. **Two copies.** Only the model has them. `archive_store_id` and `missing_files` are the starting points for a repair.
 3. **Archives replace no entries yet.** An adoption still reads every entry, and each epoch lists all sessions of a store. The index `files_by_session` was not measured.
 4. A tenant that reads the exported log learns of a lost store, but not of files that a restore has lost, and checks no store. The API does both.
