@@ -35,6 +35,7 @@ The test now requires the later command to succeed, unless the catalog is refuse
 | Two retirements under `deliver --remove-after 0s`, with ten kills of the node during the command | 401 files, each delivered once |
 | A full catalog volume, also across a restart; moved state directories | Files only wait |
 | A tenant reads the exported log of the first store, which is then retired | **It saw no new release and no error.** The retirement now leaves the successor's location in each log, and the same command and cursor continue |
+| A file is resolved as lost while its writer is down, which then closes its session | **The closure inserted the row again,** as a listed release. It now skips lost rows. A test of the backup found this, in 5 of 12 runs on PostgreSQL, and in none of 12 afterwards |
 | The manual's restore of the SQLite file, read beside the packaged unit | A copy by root would be readable by tenants, and not writable by the node. The manual now gives the owner and mode. The package has no purge script, and the default path is in the unit's `StateDirectory` |
 
 ## A receipt for a file that a restored store lacks

@@ -9,8 +9,8 @@ import pytest
 from local_fleet import BINARY, TENANT, run_crossflow, wait_until
 from postgres_server import PostgresServer
 from test_catalog_recovery import Site, create_default_site
-from test_store_changes import add_directory, get_states
-from test_store_identity import run_store_command
+from test_store_changes import add_directory, get_states, list_file_ids
+from test_store_identity import copy_store, run_store_command
 from unix_users import needs_mounts
 
 
@@ -136,3 +136,25 @@ def test_interrupted_retirement_under_retention_delivers_each_file_once(fleet):
     assert get_states(site.grounds[0]) == ["retired", "retired", "active"]
     assert len({path.read_bytes() for path in inbox.rglob("image")}) == site.file_count + 1
     assert run_crossflow("store", "lost", "--socket", site.grounds[0].socket_path).stdout == ""
+
+
+def test_late_closure_of_a_session_keeps_a_resolution_as_lost(fleet):
+    with PostgresServer() as server:  # It starts no epoch when the nodes restart.
+        site = Site(fleet, server.uri)
+        writer, resolver = site.grounds
+        for name in "source", "station", "ground-0":
+            fleet.nodes[name].start()
+        site.submit_file(0)
+        wait_until(site.get_receipt_count)
+        writer.stop(signal.SIGKILL)
+        for store in site.stores:
+            copy_store(store.rename(store.with_suffix(".original")), store)
+            shutil.rmtree(store / TENANT / "file-0", ignore_errors=True)
+        resolver.start()
+        site.submit_file(0)
+        site.wait_for_fault(resolver, "cannot tell")
+        site.source.stop()
+        run_store_command(resolver, "resolve", "--as", "lost", f"{TENANT}/file-0")
+        writer.start()
+        wait_until(lambda: server.run_sql("SELECT state FROM sessions ORDER BY session_id LIMIT 1") == "closed")
+        assert list_file_ids(fleet, site.stores[0]) == []

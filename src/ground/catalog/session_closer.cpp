@@ -107,9 +107,17 @@ Result<> SessionCloser::run_steps(const SessionName& session, bool should_close)
 Result<> SessionCloser::import_journal(const SessionName& session, const SealedJournal& journal, bool is_complete) {
   const std::uint64_t id = get_session_id(session);
   const std::size_t store_index = journal.archived_store_index.value_or(store_row_.identity.index);
-  Statements statements;
+  // An operator's resolution can precede the closure, which must not insert such a row again.
+  constexpr char kLostFiles[] = "FROM files WHERE session_id = $1 AND outcome = 'lost'";
+  ASSIGN_OR_RETURN(const auto lost_rows,
+                   database_.read_rows({fmt::format("SELECT tenant, file_id, claim_number {}", kLostFiles), {id}}));
+  std::set<std::pair<FileKey, std::uint64_t>> lost_claims;
+  for (const SqlRow& row : lost_rows)
+    lost_claims.insert({{row[0].get_text(), row[1].get_text()}, row[2].get_unsigned()});
+  Statements statements{make_assertion(fmt::format("SELECT COUNT(*) = $2 {}", kLostFiles), {id, lost_rows.size()})};
   FileInsertions insertions(statements);
   for (const Proposal& proposal : journal.proposals) {
+    if (!proposal.is_product && lost_claims.contains({proposal.record.key.file, proposal.claim_number})) continue;
     LedgerRecord record = proposal.record;
     record.store_index = store_index;
     const auto outcome = journal.outcomes.find(proposal.number);
