@@ -23,7 +23,7 @@ struct StreamHeader {
   std::uint32_t generation_size = 0;  ///< Symbols in every generation but the last.
   std::uint32_t manifest_bytes = 0;   ///< Positive exactly in segment 0.
   /// 0 at first, so that a restarted source continues the same stream. Random after the ground has discarded the data.
-  std::uint64_t epoch = 0;
+  std::uint32_t epoch = 0;
   std::uint64_t upload_id = 0;
   /// The state of the file's SHA-256 before this segment. It is a hint: the commit checks it.
   std::optional<Digest> chaining_value;

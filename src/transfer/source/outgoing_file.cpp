@@ -358,7 +358,7 @@ OutgoingStream& OutgoingFile::open_stream(std::uint32_t index) {
                       .segmentation = manifest_.segmentation,
                       .segment_index = index,
                       .segment_hash = manifest_.get_segment_hash(index),
-                      .epoch = segments_[index].needs_new_epoch ? context_.random() : 0,
+                      .epoch = segments_[index].needs_new_epoch ? static_cast<std::uint32_t>(context_.random()) : 0,
                       .upload_id = record_.upload_id,
                       .chaining_value = manifest_.find_chaining_value(index),
                       .deadline = index == 0 ? record_.status.deadline : std::nullopt};

@@ -48,7 +48,8 @@ StreamHeader make_largest_header() {
           .segmentation = {kMaxFileBytes, kMaxSegmentBytes},
           .generation_size = kMaxGenerationSymbols,
           .manifest_bytes = kMaxManifestBytes,
-          .epoch = 1};
+          .epoch = 1,
+          .upload_id = 1};
 }
 
 TEST(StreamHeaderTest, LargestHeaderFitsSmallestSymbolAndRejectsTruncation) {
