@@ -89,5 +89,8 @@ INSTANTIATE_TEST_SUITE_P(Seeds, FleetSampleTest,
                          testing::Values(2, 12, 14, 19, 20, 43, 67, 88, 108, 111, 115, 117, 362, 795),
                          testing::PrintToStringParamName());
 
+// One large file fills a slow uplink, so its ground node has the only long queue. That must cause no bypass.
+INSTANTIATE_TEST_SUITE_P(Regressions, FleetSampleTest, testing::Values(720084), testing::PrintToStringParamName());
+
 }  // namespace
 }  // namespace crossflow
