@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "mesh/allocation/flow_costs.hpp"
+#include "mesh/allocation/tenant_accounts.hpp"
 
 namespace crossflow {
 namespace {
@@ -26,9 +27,9 @@ bool has_unlimited_level(const SatelliteAllocation& satellite) {
   return std::isinf(satellite.rate_per_weight.to_bytes_per_second());
 }
 
-bool is_backlogged(const RoundOutput& plan, TenantKey tenant) {
+TenantAccount get_account(const RoundOutput& plan, TenantKey tenant) {
   const auto account = plan.accounts.find(tenant);
-  return account != plan.accounts.end() && account->second.is_backlogged;
+  return account != plan.accounts.end() ? account->second : TenantAccount{};
 }
 
 PortAllocation& find_or_add_port(SatelliteAllocation& satellite, PortIndex port) {
@@ -202,9 +203,11 @@ class LocalSolver {
     for (const auto& [tenant, pool] : pools_) {
       // The plan does not count a new backlog's share as owed either, and idle capacity is part of no share.
       const BytesPerSecond excess = std::max(0.0, pool.granted_rate - pool.planned_rate);
-      const BytesPerSecond free_rate = pool.is_limited ? std::min(excess, pool.start_rate) : excess;
-      const BytesPerSecond owed_rate =
-          is_backlogged(round_.output, tenant) ? pool.planned_rate : std::min(pool.planned_rate, pool.demand);
+      const BytesPerSecond start_rate = round_.start_rates[tenant] = std::min(excess, pool.start_rate);
+      const BytesPerSecond free_rate = pool.is_limited ? start_rate : excess;
+      const BytesPerSecond owed_rate = get_account(round_.output, tenant).is_backlogged
+                                           ? pool.planned_rate
+                                           : std::min(pool.planned_rate, pool.demand);
       round_.unused_rates[tenant] = owed_rate + free_rate - pool.granted_rate;
     }
   }
@@ -236,7 +239,7 @@ class LocalSolver {
 
 BytesPerSecond compute_start_rate(const RoundOutput& plan, const SatelliteAllocation& satellite,
                                   const FlowState& flow) {
-  if (is_backlogged(plan, flow.tenant) || has_unlimited_level(satellite)) return 0;
+  if (!may_start_locally(get_account(plan, flow.tenant)) || has_unlimited_level(satellite)) return 0;
   const auto share = std::ranges::lower_bound(plan.shares, flow.tenant, {}, &TenantShare::tenant);
   const Rate used_rate = share != plan.shares.end() && share->tenant == flow.tenant ? share->rate : Rate();
   const BytesPerSecond rate =

@@ -9,6 +9,7 @@ struct LocalRound {
   RoundOutput output;
   /// By tenant: what the plan has charged to its account, minus what the account should pay for.
   std::map<TenantKey, BytesPerSecond> unused_rates;
+  std::map<TenantKey, BytesPerSecond> start_rates;  ///< By tenant: what it has used of compute_start_rate().
 };
 
 /// `input` has the current state of the members, and the planned state of their neighbors. `is_member` and

@@ -76,6 +76,7 @@ struct FlowState {
   double unused_bytes = 0;
   double pending_bytes = 0;  ///< Granted or sent, and not yet at a station.
   FlowUrgency urgency;
+  double start_bytes = 0;  ///< Granted by local rounds since the previous plan, at a start rate.
 
   [[nodiscard]] double get_demand_bytes() const;
   /// Returns the bytes of the classes whose rank divided by kRanksPerPriority is `priority_index`.
@@ -83,7 +84,7 @@ struct FlowState {
   /// Moves granted bytes to `pending_bytes` from the first classes, and those for the oldest file from the last ones.
   void subtract_grant(double next_file_bytes, double oldest_file_bytes);
   [[nodiscard]] bool is_empty() const {
-    return classes.empty() && express_bytes == 0 && unused_bytes == 0 && pending_bytes == 0;
+    return classes.empty() && express_bytes == 0 && unused_bytes == 0 && pending_bytes == 0 && start_bytes == 0;
   }
   bool operator==(const FlowState&) const = default;
 };
@@ -104,6 +105,7 @@ struct TenantAccount {
   float recent_share = 0;          ///< The moving average of its owed rate.
   float express_debt_seconds = 0;  ///< What it has recently sent without a grant, as time at its share.
   bool is_backlogged = false;
+  float start_debt_seconds = 0;  ///< How far the starts in all domains have exceeded its share, as time at that share.
 
   bool operator==(const TenantAccount&) const = default;
 };

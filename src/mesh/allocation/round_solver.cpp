@@ -112,7 +112,9 @@ class RoundSolver {
         tenant.demand_bytes += flow.get_demand_bytes();
         tenant.express_bytes += flow.express_bytes;
         tenant.unused_bytes += flow.unused_bytes;
-        if (flow.get_demand_bytes() + flow.express_bytes + flow.pending_bytes > 0) flows_.push_back({&flow, satellite});
+        tenant.start_bytes += flow.start_bytes;
+        if (flow.get_demand_bytes() + flow.express_bytes + flow.pending_bytes + flow.start_bytes > 0)
+          flows_.push_back({&flow, satellite});
       }
     }
     for (const auto& [key, tenant] : tenants) tenants_.emplace_back(tenant).key = key;
@@ -165,7 +167,10 @@ class RoundSolver {
     for (std::size_t index = 0; const Flow& flow : flows_) {
       const BytesPerSecond rate = solution.flow_rates[index];
       const auto [weight, min_rate] = solution.flow_terms[index++];
-      tenants_[flow.tenant].share += rate;
+      TenantRound& tenant = tenants_[flow.tenant];
+      tenant.share += rate;
+      if (const double level = std::max(0.0, levels_[flow.satellite]); std::isfinite(level))
+        tenant.max_share = std::max(tenant.max_share, flow.state->weight * level + flow.state->min_rate);
       pools_[flow.pool].share += rate;
       CutLoad& load = cut_loads_[levels_[flow.satellite]];
       load = {load.weight + weight, load.min_rate + min_rate, load.rate + rate};

@@ -21,6 +21,8 @@ constexpr double kMaxCommonCreditSeconds = 1;
 constexpr double kExpressShareRatio = 0.2;
 /// A target keeps this part of the rate while it repays an express burst, which may precede the window of the promise.
 constexpr double kMinExpressRepaymentRatio = 0.85;
+/// Bounds the time for which a burst in many domains, or a wrong report, prevents a tenant's starts.
+constexpr double kMaxStartDebtSeconds = 10 * kWindowSeconds;
 
 /// Returns the rate to which the limits of the account refer. A credit outlasts the pause between two backlogs.
 BytesPerSecond get_account_rate(const TenantRound& tenant) {
@@ -40,6 +42,18 @@ void update_express_debt(TenantRound& tenant, BytesPerSecond rate_per_weight, do
   const double debt = tenant.account.express_debt_seconds + tenant.express_bytes / std::max(share, 1.0);
   tenant.account.express_debt_seconds =
       static_cast<float>(std::clamp(debt - kExpressShareRatio * period, 0.0, kExpressShareRatio * kWindowSeconds));
+}
+
+/// Each domain starts a tenant on its own, and data that they have started never becomes a backlog in a plan.
+void update_start_debt(TenantRound& tenant, double period) {
+  const double seconds_per_byte = tenant.max_share > 0 ? 1 / tenant.max_share : 0;
+  const double start_seconds = tenant.start_bytes * seconds_per_byte;
+  // The plan that finds a backlog ends the start, so the two cover different periods.
+  const double used_seconds = tenant.account.is_backlogged
+                                  ? std::max(start_seconds, period)
+                                  : start_seconds + period * std::min(1.0, tenant.share * seconds_per_byte);
+  const double debt = tenant.account.start_debt_seconds / (1 + period / kWindowSeconds) + (used_seconds - period);
+  tenant.account.start_debt_seconds = static_cast<float>(std::clamp(debt, 0.0, kMaxStartDebtSeconds));
 }
 
 /// A debt lowers the rate that the tenant could get, which exceeds `share` at the end of a backlog. It never stops it.
@@ -66,6 +80,7 @@ void open_accounts(std::span<TenantRound> tenants, BytesPerSecond capacity, cons
   BytesPerSecond backlogged_share = 0;
   for (TenantRound& tenant : tenants) {
     update_backlog(tenant, period);
+    update_start_debt(tenant, period);
     // Without the advance, the delay of a backlog would be credited only after its last grant.
     tenant.advance_bytes = start_delay * tenant.owed_rate;
     // A grant for a link that had already failed was never part of the share, so the others must not repay it.
@@ -101,7 +116,7 @@ std::optional<TenantAccount> close_account(const TenantRound& tenant, Duration p
   account.credit_bytes = static_cast<float>(account.credit_bytes - tenant.advance_bytes - tenant.express_bytes +
                                             (tenant.owed_rate - tenant.granted_rate) * to_seconds(period));
   constexpr float kNegligibleBytes = 1000;
-  const bool is_settled = !account.is_backlogged && account.express_debt_seconds == 0 &&
+  const bool is_settled = !account.is_backlogged && account.express_debt_seconds + account.start_debt_seconds == 0 &&
                           std::abs(account.credit_bytes) + account.recent_share < kNegligibleBytes;
   return is_settled ? std::nullopt : std::optional(account);
 }
@@ -114,6 +129,10 @@ Duration compute_deadline_advance(const TenantAccount& account) {
 
 bool may_send_express(const TenantAccount& account) {
   return account.express_debt_seconds <= to_seconds(kExpressBurstTime);
+}
+
+bool may_start_locally(const TenantAccount& account) {
+  return !account.is_backlogged && account.start_debt_seconds <= kMaxDebtSeconds;
 }
 
 }  // namespace crossflow

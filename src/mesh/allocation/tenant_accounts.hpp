@@ -16,6 +16,8 @@ struct TenantRound {
   double demand_bytes = 0;
   double express_bytes = 0;
   double unused_bytes = 0;
+  double start_bytes = 0;
+  BytesPerSecond max_share = 0;    ///< The most that a backlog would get behind one of its bottlenecks, or 0.
   double advance_bytes = 0;        ///< The part of the credit that the tenant earns before this round's data arrives.
   BytesPerSecond share = 0;        ///< Its bargained rate, for the demand and the express bytes together.
   BytesPerSecond owed_rate = 0;    ///< Its bargained rate for all bytes that no station has yet; at least `share`.
@@ -32,5 +34,6 @@ std::optional<TenantAccount> close_account(const TenantRound& tenant, Duration p
 /// A tenant that already fills its own links can be repaid only by a shorter time in the queues.
 [[nodiscard]] Duration compute_deadline_advance(const TenantAccount& account);
 [[nodiscard]] bool may_send_express(const TenantAccount& account);
+[[nodiscard]] bool may_start_locally(const TenantAccount& account);
 
 }  // namespace crossflow

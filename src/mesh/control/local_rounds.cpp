@@ -51,8 +51,15 @@ DistributionTrees LocalRounds::solve_round(RoundDelays delays, TimePoint now) {
     plan.satellites.push_back(satellite.allocation);
     is_member.push_back(recipients.contains(id));
   }
-  const LocalRound round = solve_local_round(input, is_member, std::move(plan));
+  LocalRound round = solve_local_round(input, is_member, std::move(plan));
   for (const auto& [tenant, rate] : round.unused_rates) unused_bytes_[tenant] += rate * to_seconds(period_);
+  // An account is the tenant's, so the first of its flows carries the sum.
+  for (const auto& [id, sequence] : recipients) {
+    for (const FlowState& flow : satellites_[id].state.flows) {
+      if (const BytesPerSecond rate = std::exchange(round.start_rates[flow.tenant], 0); rate > 0)
+        find_or_add_events(id, flow).start_bytes += rate * to_seconds(period_);
+    }
+  }
   members_.record_round(++round_number_, input, round.output, now);
   control::Distribution header = make_distribution_header(context_, round_number_, now, input);
   header.set_plan_delay_ms(encode_milliseconds(plan_delay_));
@@ -69,22 +76,26 @@ void LocalRounds::adjust_state(DomainState& state, Duration remaining_time) {
 void LocalRounds::record_events(MemberId id, const SatelliteState& state) {
   for (const FlowState& flow : state.flows) {
     unused_bytes_[flow.tenant] += flow.unused_bytes;
-    if (flow.express_bytes == 0) continue;
-    const FlowState terms{.tenant = flow.tenant, .weight = flow.weight, .min_rate = flow.min_rate};
-    express_flows_.try_emplace({id, flow.tenant}, terms).first->second.express_bytes += flow.express_bytes;
+    if (flow.express_bytes > 0) find_or_add_events(id, flow).express_bytes += flow.express_bytes;
   }
 }
 
+FlowState& LocalRounds::find_or_add_events(MemberId id, const FlowState& flow) {
+  const FlowState terms{.tenant = flow.tenant, .weight = flow.weight, .min_rate = flow.min_rate};
+  return flow_events_.try_emplace({id, flow.tenant}, terms).first->second;
+}
+
 void LocalRounds::add_events(DomainState& state) {
-  for (const auto& [key, express] : std::exchange(express_flows_, {})) {
+  for (const auto& [key, events] : std::exchange(flow_events_, {})) {
     const auto satellite = state.find(key.first);
     if (satellite == state.end()) continue;
     std::vector<FlowState>& flows = satellite->second.flows;
-    const auto flow = std::ranges::lower_bound(flows, express.tenant, {}, &FlowState::tenant);
-    if (flow != flows.end() && flow->tenant == express.tenant) {
-      flow->express_bytes += express.express_bytes;
+    const auto flow = std::ranges::lower_bound(flows, events.tenant, {}, &FlowState::tenant);
+    if (flow != flows.end() && flow->tenant == events.tenant) {
+      flow->express_bytes += events.express_bytes;
+      flow->start_bytes = events.start_bytes;
     } else {
-      flows.insert(flow, express);
+      flows.insert(flow, events);
     }
   }
   // An account is the tenant's, so any of its flows can carry the sum.

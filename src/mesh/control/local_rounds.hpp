@@ -28,6 +28,7 @@ class LocalRounds {
   };
 
   void record_events(MemberId id, const SatelliteState& state);
+  FlowState& find_or_add_events(MemberId id, const FlowState& flow);
   void add_events(DomainState& state);
   void subtract_future_grants(DomainState& state, double seconds) const;
 
@@ -43,7 +44,7 @@ class LocalRounds {
   TimePoint next_time_;
   TimePoint expiry_time_;
   std::map<TenantKey, double> unused_bytes_;
-  std::map<std::pair<MemberId, TenantKey>, FlowState> express_flows_;
+  std::map<std::pair<MemberId, TenantKey>, FlowState> flow_events_;  ///< Express and start bytes, with the terms.
 };
 
 }  // namespace crossflow

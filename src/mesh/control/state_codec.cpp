@@ -63,6 +63,7 @@ void encode_record(const FlowState& flow, control::Flow& encoded) {
   encoded.set_deadline_seconds(encode_magnitude(flow.urgency.deadline_seconds));
   encoded.set_has_overdue_file(flow.urgency.has_overdue_file);
   encoded.set_spool_pressure(encode_magnitude(flow.urgency.spool_pressure));
+  encoded.set_start_bytes(encode_magnitude(flow.start_bytes));
 }
 
 FlowState decode_record(const control::Flow& encoded) {
@@ -74,7 +75,8 @@ FlowState decode_record(const control::Flow& encoded) {
                  .unused_bytes = decode_signed_magnitude(encoded.unused_bytes()),
                  .pending_bytes = decode_magnitude(encoded.pending_bytes()),
                  .urgency = {decode_magnitude(encoded.deadline_rate()), decode_magnitude(encoded.deadline_seconds()),
-                             encoded.has_overdue_file(), decode_magnitude(encoded.spool_pressure())}};
+                             encoded.has_overdue_file(), decode_magnitude(encoded.spool_pressure())},
+                 .start_bytes = decode_magnitude(encoded.start_bytes())};
   for (int index = 0; index + 1 < encoded.classes_size() && flow.classes.size() < kMaxDemandClasses; index += 2) {
     flow.classes.push_back({std::min(encoded.classes(index), kPriorityCount * kRanksPerPriority - 1),
                             decode_magnitude(encoded.classes(index + 1))});
@@ -160,11 +162,13 @@ control::Account encode_account(TenantKey tenant, const TenantAccount& account) 
   encoded.set_recent_share(account.recent_share);
   encoded.set_express_debt_seconds(account.express_debt_seconds);
   encoded.set_is_backlogged(account.is_backlogged);
+  encoded.set_start_debt_seconds(account.start_debt_seconds);
   return encoded;
 }
 
 TenantAccount decode_account(const control::Account& account) {
-  return {account.credit_bytes(), account.recent_share(), account.express_debt_seconds(), account.is_backlogged()};
+  return {account.credit_bytes(), account.recent_share(), account.express_debt_seconds(), account.is_backlogged(),
+          account.start_debt_seconds()};
 }
 
 control::UsageTable encode_usage(const UsageMap& usage) {

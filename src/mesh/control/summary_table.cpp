@@ -49,9 +49,10 @@ void SummaryTable::add_summary(const control::Announcement& announcement, const 
   domain.sequence = announcement.sequence();
   for (const auto& [id, satellite] : domain.satellites) {
     for (const FlowState& flow : satellite.flows) {
-      if (flow.express_bytes == 0 && flow.unused_bytes == 0) continue;
+      if (flow.express_bytes == 0 && flow.unused_bytes == 0 && flow.start_bytes == 0) continue;
       FlowEvents& events = events_[{id, flow.tenant}];
-      events = {events.express_bytes + flow.express_bytes, events.unused_bytes + flow.unused_bytes};
+      events = {events.express_bytes + flow.express_bytes, events.unused_bytes + flow.unused_bytes,
+                events.start_bytes + flow.start_bytes};
     }
   }
 }
@@ -84,7 +85,9 @@ RoundInput SummaryTable::take_input(std::uint64_t round, MemberId root) {
     input.period = std::max(input.period, std::min(domain.min_period, kMaxRoundPeriod));
     input.activation_delay = std::max(input.activation_delay, domain.min_activation_delay);
   }
-  if (input.has_strict_order && is_solver_slow && local_period > 0s && local_period < input.period)
+  // Only is_solver_slow has a hysteresis, so the rounds stay local while the plan's period falls to their own.
+  if (input.has_strict_order && is_solver_slow && local_period > 0s && local_period <= input.period &&
+      local_period < kMaxRoundPeriod)
     input.local_period = local_period;
   std::ranges::stable_sort(states, {}, &SatelliteState::id);
   for (const SatelliteState* satellite : states) {
@@ -96,6 +99,7 @@ RoundInput SummaryTable::take_input(std::uint64_t round, MemberId root) {
       const auto events = events_.find({satellite.id, flow.tenant});
       flow.express_bytes = events == events_.end() ? 0 : events->second.express_bytes;
       flow.unused_bytes = events == events_.end() ? 0 : events->second.unused_bytes;
+      flow.start_bytes = events == events_.end() ? 0 : events->second.start_bytes;
     }
   }
   events_.clear();

@@ -38,6 +38,7 @@ class SummaryTable {
   struct FlowEvents {
     double express_bytes = 0;
     double unused_bytes = 0;
+    double start_bytes = 0;
   };
 
   std::map<DomainKey, DomainSummary> domains_;

@@ -1,5 +1,7 @@
 #include <gtest/gtest.h>
 
+#include <cmath>
+
 #include "tests/mesh/control/control_mesh.hpp"
 
 namespace crossflow {
@@ -31,6 +33,27 @@ class LocalRoundsTest : public testing::Test {
     return sum / (duration / 100ms);
   }
 
+  /// Adds `arrival_ratio` of the downlink's rate to the only flow of each of `ids`, and subtracts what it is granted.
+  /// Returns the mean of their granted ratios' sum.
+  double run_with_arrivals(std::initializer_list<NodeId> ids, double arrival_ratio, Duration duration) {
+    constexpr Duration kStep = 50ms;
+    double sum = 0;
+    for (Duration time{}; time < duration; time += kStep) {
+      for (const NodeId id : ids) {
+        double& byte_count = mesh.get_node(id).flows.front().classes.front().bytes;
+        byte_count =
+            std::max(1.0, byte_count + (arrival_ratio - get_granted_ratio(id)) * kDownlinkRate * to_seconds(kStep));
+        sum += get_granted_ratio(id);
+      }
+      mesh.run_for(kStep);
+    }
+    return sum / (duration / kStep);
+  }
+  void add_empty_flow(NodeId id, TenantKey tenant) {
+    mesh.add_flow(id, tenant);
+    mesh.get_node(id).flows.front().classes.front().bytes = 1;
+  }
+
   ControlMesh mesh;
 };
 
@@ -50,6 +73,68 @@ TEST_F(LocalRoundsTest, AHeavyNewBacklogTakesLittleOfAnotherDomainsBottleneckBef
   mesh.run_for(600ms);
   EXPECT_NEAR(get_granted_ratio(5), 0.15, 0.01);
   EXPECT_LE(get_granted_ratio(2), 0.16);
+}
+
+// Each domain could start these arrivals anew under every plan, which therefore never saw a backlog.
+TEST_F(LocalRoundsTest, ASteadyArrivalInEveryDomainGetsOnlyItsShare) {
+  for (const NodeId id : {2, 5}) add_empty_flow(id, /*tenant=*/2);
+  for (const double arrival_ratio : {0.02, 0.04, 0.06}) run_with_arrivals({2, 5}, arrival_ratio, 20s);
+  EXPECT_NEAR(run_with_arrivals({2, 5}, /*arrival_ratio=*/0.06, 60s), 0.05, 0.005);
+}
+
+TEST_F(LocalRoundsTest, AnArrivalBelowTheShareNeverWaitsForAPlan) {
+  for (const NodeId id : {2, 5}) add_empty_flow(id, /*tenant=*/2);
+  for (int second = 0; second < 60; ++second) {
+    run_with_arrivals({2, 5}, /*arrival_ratio=*/0.02, 1s);
+    EXPECT_LT(mesh.get_node(5).flows.front().get_demand_bytes(), 0.02 * kDownlinkRate) << second;
+  }
+}
+
+TEST_F(LocalRoundsTest, DeadlinesAndAFullSpoolTakeNothingFromAnotherTenant) {
+  mesh.add_flow(5, /*tenant=*/2, /*weight=*/19);
+  mesh.get_node(5).flows.front().urgency = {1e9, 1, /*has_overdue_file=*/true, /*spool_pressure=*/1};
+  for (const Duration solver_time : {1500ms, 0ms}) {
+    mesh.solver_time = solver_time;
+    mesh.run_for(40s);
+    EXPECT_NEAR(measure_granted_ratio(4, 30s), 0.5, 0.01);
+  }
+}
+
+TEST_F(LocalRoundsTest, RepeatedBurstsInEveryDomainGetOnlyTheirShare) {
+  for (const NodeId id : {0, 5}) add_empty_flow(id, /*tenant=*/2);
+  double sum = 0;
+  constexpr int kCycleCount = 30;
+  for (int cycle = 0; cycle < kCycleCount; ++cycle) {
+    sum += run_with_arrivals({0, 5}, /*arrival_ratio=*/0.07, 3s);
+    sum += run_with_arrivals({0, 5}, /*arrival_ratio=*/0, 3s);
+  }
+  EXPECT_LT(sum / (2 * kCycleCount), 0.056);
+}
+
+TEST_F(LocalRoundsTest, OutputsStayFiniteUnderExtremeReportsAndRecover) {
+  Random random(1);
+  const auto draw_value = [&] { return std::array{0.0, 0x1p-64, 1.0, 1e6, 0x1p64}[random.draw_below(5)]; };
+  const std::vector<FlowState> flows = mesh.get_node(4).flows;
+  for (int iteration = 0; iteration < 1000; ++iteration) {
+    mesh.get_node(static_cast<NodeId>(random.draw_below(6))).flows = {
+        {.tenant = static_cast<TenantKey>(random.draw_below(3)),
+         .weight = draw_value(),
+         .min_rate = draw_value(),
+         .classes = {{static_cast<std::uint32_t>(random.draw_below(500)), draw_value()}, {0, draw_value()}},
+         .oldest_file_time = static_cast<std::uint32_t>(random()),
+         .express_bytes = draw_value(),
+         .unused_bytes = draw_value() - draw_value(),
+         .pending_bytes = draw_value(),
+         .urgency = {draw_value(), draw_value(), draw_value() > 1, draw_value()},
+         .start_bytes = draw_value()}};
+    mesh.run_for(300ms);
+    for (NodeId id = 0; id < 6; ++id) ASSERT_TRUE(std::isfinite(get_granted_ratio(id))) << iteration;
+    ASSERT_LE(mesh.get_planned_rate(1, 6), 1.01 * kDownlinkRate) << iteration;
+  }
+  EXPECT_EQ(mesh.sum_counter(&ControlCounters::malformed_messages), 0U);
+  for (NodeId id = 0; id < 6; ++id) mesh.get_node(id).flows = id == 4 ? flows : std::vector<FlowState>();
+  mesh.run_for(30s);
+  EXPECT_NEAR(get_granted_ratio(4), 1, 0.05);
 }
 
 TEST_F(LocalRoundsTest, ADomainRoutesAroundItsOwnLinkBeforeThePlan) {
@@ -99,6 +184,24 @@ TEST_F(LocalRoundsTest, AFastSolverEndsThem) {
   mesh.run_for(40s);
   EXPECT_EQ(mesh.get_node(4).round.plan_delay, 0s);
   EXPECT_NEAR(get_granted_ratio(4), 1, 0.05);
+}
+
+// In one domain, such a solver lengthens the period only now and then.
+TEST(LocalRoundSelectionTest, ASolverTimeNearTheThresholdSwitchesOnce) {
+  ControlMesh mesh;
+  for (NodeId id = 0; id < 8; ++id) mesh.add_satellite();
+  for (NodeId id = 0; id < 8; ++id) mesh.connect_nodes(id, (id + 1) % 8, 10 * kDownlinkRate, 1ms);
+  mesh.connect_nodes(1, mesh.add_station(), kDownlinkRate);
+  mesh.add_flow(4, /*tenant=*/1);
+  Random random(1);
+  int switch_count = 0;
+  for (int step = 0; step < 1200; ++step) {
+    const bool was_local = mesh.get_node(4).round.plan_delay > 0s;
+    mesh.solver_time = from_seconds(0.12 + 0.06 * random.draw_fraction());
+    mesh.run_for(100ms);
+    switch_count += was_local != (mesh.get_node(4).round.plan_delay > 0s) ? 1 : 0;
+  }
+  EXPECT_EQ(switch_count, 1);
 }
 
 }  // namespace

@@ -13,7 +13,7 @@ namespace {
 SatelliteState make_satellite(MemberId id) {
   return {id,
           {{0, std::nullopt, 0x1p20, 4ms}, {1, 9, 0x1p21, 6ms}},
-          {{.tenant = 7, .classes = {{150, 0x1p24}}, .urgency = {1024, 16, true, 0.5}}},
+          {{.tenant = 7, .classes = {{150, 0x1p24}}, .urgency = {1024, 16, true, 0.5}, .start_bytes = 512}},
           4096,
           8192};
 }
@@ -26,13 +26,18 @@ control::Message make_complete_message() {
   encode_changes({}, make_satellite(5), *message.add_reports()->mutable_satellite());
   control::Summary summary;
   encode_changes({}, DomainState{{5, make_satellite(5)}}, summary);
-  *summary.add_accounts() = encode_account(1, {1000, 1000, 1, true});
+  *summary.add_accounts() = encode_account(1, {1000, 1000, 1, true, 4});
+  summary.set_min_period_ms(400);
+  summary.set_min_local_period_ms(200);
+  summary.set_is_solver_slow(true);
+  summary.set_supports_strict_order(true);
   *summary.mutable_remote_usage() = encode_usage({{{1, 0}, {1, 0.25}}, {{1, 1000}, {0, 0.5}}});
   control::Announcement& announcement = *message.add_announcements();
   announcement.set_validity_ms(10);
   announcement.set_summary(summary.SerializeAsString());
   control::Distribution& distribution = *message.add_distributions();
   distribution.set_period_ms(200);
+  distribution.set_plan_delay_ms(1000);
   distribution.add_entries()->set_descendant_count(1);
   distribution.add_entries();
   message.add_usage_replies()->add_route(1);
