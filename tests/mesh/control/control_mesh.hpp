@@ -35,8 +35,8 @@ class ControlMesh : public VirtualTimeDriver {
     void apply_allocation(ScheduledAllocation allocation, TimePoint /*now*/) override { round = std::move(allocation); }
     void start_round(std::shared_ptr<const RoundInput> input, RoundCallback callback) override {
       finish_round = std::bind_front(std::move(callback), std::make_shared<const RoundOutput>(solve_round(*input)));
-      solution_time = mesh.now_ + mesh.solver_time;
-      if (mesh.solver_time == 0s) std::exchange(finish_round, nullptr)();
+      solution_time = mesh.now_ + solver_time.value_or(mesh.solver_time);
+      if (solution_time == mesh.now_) std::exchange(finish_round, nullptr)();
     }
     bool send_message(PortIndex port, Bytes message, TimePoint now) override;
 
@@ -48,6 +48,7 @@ class ControlMesh : public VirtualTimeDriver {
     ScheduledAllocation round;
     std::function<void()> finish_round;
     TimePoint solution_time;
+    std::optional<Duration> solver_time;  ///< Replaces that of the mesh.
     Rate ground_capacity = 1e6_mbps;
     bool is_storeless = false;
     bool refuses_messages = false;

@@ -178,6 +178,35 @@ TEST_F(LocalRoundsTest, ACutOffDomainGrantsNothingAndResumesAfterTheMerge) {
   EXPECT_NEAR(get_granted_ratio(4), 1, 0.05);
 }
 
+TEST_F(LocalRoundsTest, OneSlowCoordinatorSelectsThemForAllDomains) {
+  mesh.add_flow(2, /*tenant=*/2, /*weight=*/19);
+  for (const NodeId slow_id : {0, 3}) {
+    mesh.get_node(slow_id).solver_time = 1500ms;
+    mesh.get_node(3 - slow_id).solver_time = 0s;
+    mesh.run_for(40s);
+    for (const NodeId id : {2, 4}) {
+      EXPECT_GT(mesh.get_node(id).round.plan_delay, 0s);
+      EXPECT_NEAR(measure_granted_ratio(id, 20s), 0.5, 0.01);
+    }
+  }
+}
+
+TEST_F(LocalRoundsTest, TheyResumeAfterAnyPauseOfACoordinator) {
+  mesh.add_flow(2, /*tenant=*/2, /*weight=*/19);
+  for (const NodeId coordinator : {0, 3}) {
+    for (const Duration pause : {1s, 3s, 6s, 9s, 30s}) {
+      mesh.get_node(coordinator).is_paused = true;
+      mesh.run_for(pause);
+      mesh.get_node(coordinator).is_paused = false;
+      mesh.run_for(10s);
+      for (const NodeId id : {2, 4}) {
+        EXPECT_EQ(mesh.get_node(id).round.period, 200ms) << coordinator << ", " << pause / 1s << " s";
+        EXPECT_NEAR(measure_granted_ratio(id, 10s), 0.5, 0.05) << coordinator << ", " << pause / 1s << " s";
+      }
+    }
+  }
+}
+
 TEST_F(LocalRoundsTest, AFastSolverEndsThem) {
   EXPECT_GT(mesh.get_node(4).round.plan_delay, mesh.solver_time);
   mesh.solver_time = {};
