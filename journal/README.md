@@ -80,6 +80,7 @@ its paths; [the manual](../README.md#manual) describes today's. [`bugs`](bugs/) 
 - [SQL drivers, queries and delivery on the catalog](catalog-queries-and-delivery.md)
 - [The catalog's release protocol](catalog.md)
 - [Keeping the promises of 0.3.0 on the catalog](delivery-promises.md)
+- [Review of deliveries, queries and the exported log](delivery-review.md)
 - [The ground's rates with the catalog](ground-rates.md)
 - [A review of the catalog on real processes](catalog-review.md)
 - [The catalog as the default: its location, restarts, losses and stores](catalog-operations.md)

@@ -62,7 +62,7 @@ A later run put all rows into one session, whose archive read them at once, unti
 2. **Separate syncs.** Each batch starts 32 threads three times. A pool, or `sync_file_range` before the syncs, should help where `syncfs` is unusable: on NFS and Btrfs, or beside 256 MiB of dirty pages.
    Repeat the two failed cases above on a quiet host.
 3. **A large catalog.** A checkpoint writes one random page for each file while it blocks all transactions. A page reads its rows one after another. PostgreSQL was not measured at this size.
-4. **Deliveries.** `deliver --follow` waits silently on a superseded catalog once no ground node uses that; a periodic check of the stores needs a lane of its own. A removal accepts a current backup of a store.
+4. **Deliveries.** A removal accepts a current backup of a store.
    A kill between the start of an upload and its record leaves an empty upload. The backlog has no route.
-5. **The exported log** has neither cancellations nor later losses, and one damaged page needs the head's removal and a restart.
-6. **Commands.** A restore can lose confirmed ones silently. If each event named its command's sequence number, a node could compare the highest with its log, and fail the waiting commands. They still use `documents`, with the limits of the old log, and a new log needs an SQL statement.
+5. **The exported log** has neither cancellations nor later losses, and one damaged page needs the head's removal.
+6. **Commands.** They still use `documents`, with the limits of the old log, and a new log needs an SQL statement.

@@ -216,6 +216,22 @@ def test_restored_catalog_sends_no_command_that_a_lost_one_has_overruled(
         assert operator.get_command(last_id)["state"] == "succeeded"
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the catalog has the only copy of the later command")
+def test_restored_catalog_sends_no_command_that_one_of_a_store_outage_has_overruled(fleet: LocalFleet) -> None:
+    operator = start_commanded_fleet(fleet)
+    fleet.nodes["source"].stop()
+    command_id = operator.queue_command("set", "source", "log.level=debug")
+    back_up_catalog(fleet)
+    hidden_path = fleet.store_directory.rename(fleet.directory / "hidden")
+    operator.run_command("set", "source", "log.level=", "--no-wait")
+    operator.ground.stop()
+    hidden_path.rename(fleet.store_directory)
+    restore_catalog(fleet)
+    fleet.start_nodes()
+    wait_until(lambda: "store" in operator.ground.get_faults() or operator.get_command(command_id).get("finished_time"))
+    assert operator.get_command(command_id).get("state") != "succeeded"
+
+
 def test_command_of_an_outage_reaches_the_journal_so_that_a_restore_is_refused(fleet: LocalFleet) -> None:
     operator = start_commanded_fleet(fleet)
     wait_until(lambda: "log_error" not in operator.ground.send_request("GET", "/v1/fleet/command-targets").json)

@@ -12,10 +12,12 @@ from collections import Counter
 from contextlib import closing, contextmanager
 
 import pytest
+from catalog_access import adopt_store, back_up_catalog, back_up_store, restore_catalog, restore_store
 from local_fleet import BINARY, TENANT, wait_until
 from test_catalog_recovery import remove_database, sqlite_site  # noqa: F401
 from test_store_access import USER_ID, grant_access, pytestmark  # noqa: F401
 from test_store_identity import adopt_stores
+from test_tenant_delivery import TenantFixture
 
 
 @contextmanager
@@ -76,3 +78,25 @@ def test_restore_or_loss_of_the_catalog_omits_no_release(sqlite_site, has_backup
         if not has_backup:
             wait_until(site.grounds[0].get_faults)
             adopt_stores(site.grounds[0])
+
+
+def test_cursor_omits_no_release_after_a_restore_of_the_store_and_the_catalog_reuses_its_epoch(fleet):
+    site = TenantFixture(fleet)
+    site.send_file("kept")
+    site.ground.stop()
+    back_up_catalog(fleet)
+    back_up_store(fleet)
+    site.ground.start()
+    for file_id in "lost-0", "lost-1":
+        site.send_file(file_id)
+    site.ground.stop()
+    site.ground.start()  # With SQLite, this epoch has no session, so no node can name it after the restore.
+    wait_until(lambda: site.ground.send_request("GET", "/v1/releases").status == 200)
+    assert len(site.run_releases("list", "--cursor", "cursor")) == 3
+    site.ground.stop()
+    restore_store(fleet)
+    restore_catalog(fleet)
+    adopt_store(fleet)
+    for file_id in "new-0", "new-1", "new-2":
+        site.send_file(file_id)
+    assert set(site.run_releases("list", "--cursor", "cursor")) >= {"new-0", "new-1", "new-2"}

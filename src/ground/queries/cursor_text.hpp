@@ -24,10 +24,14 @@ Result<Cursor> parse_cursor(std::string_view text, const auto& is_valid) {
 Result<cursors::LogCursor> parse_log_cursor(const ReleaseQuery& query, BlobStore& first_store);
 /// Returns the last sequence number of a tenant that no recovery since the given epoch has renumbered.
 using RetainedSequenceQuery = std::function<Result<std::int64_t>(const std::string& tenant, std::int64_t epoch)>;
-/// Moves `cursor`, which is not newer than `epoch`, before the releases that may have been renumbered. The result must
-/// not show the length of another log than that of `selected_tenant`, so the other positions keep their epochs.
+/// By epoch. A restore of both the catalog and the stores can reuse an epoch's number, but not its nonce.
+using EpochNonces = google::protobuf::Map<std::int64_t, std::int64_t>;
+/// Moves `cursor` before the releases that may have been renumbered, or fails with Unavailable if it is newer than
+/// `epoch`. The result must not show the length of another log than that of `selected_tenant`, so the other positions
+/// keep their epochs.
 Result<> advance_epoch(cursors::LogCursor& cursor, std::int64_t lineage_id, std::int64_t epoch,
-                       const std::optional<std::string>& selected_tenant, const RetainedSequenceQuery& find_retained);
+                       const EpochNonces& nonces, const std::optional<std::string>& selected_tenant,
+                       const RetainedSequenceQuery& find_retained);
 /// `listed` is the release that `cursor` has passed last.
 bool is_selected(const ListedRelease& listed, const cursors::LogCursor& cursor, const ReleaseFilter& filter);
 

@@ -88,6 +88,7 @@ class ExportedLogSource final : public ReleaseSource {
           store_->get_location(), tenant_);
     }
     if (head.epoch() != head_.epoch() || head.lineage_id() != head_.lineage_id() ||
+        (*head.mutable_epoch_nonces())[head.epoch()] != (*head_.mutable_epoch_nonces())[head.epoch()] ||
         head.last_sequence() < indexed_range_.second) {
       pages_.clear();
       sequences_.clear();
@@ -216,12 +217,9 @@ class ExportedLogSource final : public ReleaseSource {
     ASSIGN_OR_RETURN(cursors::LogCursor cursor, parse_log_cursor(query, *store_));
     RETURN_IF_ERROR(read_head());
     ReleasePage page{.cursor = query.cursor};
-    const bool has_head = head_.epoch() > 0;
-    if ((!has_head && !query.cursor.empty()) ||
-        (cursor.lineage_id() == head_.lineage_id() && cursor.epoch() > head_.epoch()))
-      return page;
-    RETURN_IF_ERROR(advance_epoch(cursor, head_.lineage_id(), std::max<std::int64_t>(head_.epoch(), 1), tenant_,
-                                  [&](const std::string&, std::int64_t epoch) {
+    if (head_.epoch() == 0 && !query.cursor.empty()) return page;  // The bucket has no head.
+    RETURN_IF_ERROR(advance_epoch(cursor, head_.lineage_id(), std::max<std::int64_t>(head_.epoch(), 1),
+                                  head_.epoch_nonces(), tenant_, [&](const std::string&, std::int64_t epoch) {
                                     return find_retained_sequence(head_, head_.lineage_id(), epoch);
                                   }));
     auto& positions = *cursor.mutable_positions();

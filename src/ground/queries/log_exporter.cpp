@@ -30,11 +30,15 @@ Result<> rewind_head(const CatalogReader& catalog, const std::string& tenant, He
     return make_error(ErrorCode::Unavailable, "the exported log of tenant {} is newer than the catalog", tenant);
   ASSIGN_OR_RETURN(
       const auto rows,
-      catalog.read_rows({"SELECT epochs.epoch, COALESCE(last_sequence, 0) FROM epochs LEFT JOIN cursor_limits"
+      catalog.read_rows({"SELECT epochs.epoch, COALESCE(last_sequence, 0), nonce FROM epochs LEFT JOIN cursor_limits"
                          " ON tenant = $1 AND cursor_limits.epoch = epochs.epoch",
                          {tenant}}));
   head.clear_cursor_limits();
-  for (const SqlRow& row : rows) (*head.mutable_cursor_limits())[row[0].get_integer()] = row[1].get_integer();
+  head.clear_epoch_nonces();
+  for (const SqlRow& row : rows) {
+    (*head.mutable_cursor_limits())[row[0].get_integer()] = row[1].get_integer();
+    (*head.mutable_epoch_nonces())[row[0].get_integer()] = row[2].get_integer();
+  }
   head.clear_store_locations();
   head.mutable_store_locations()->insert(catalog.get_store_locations().begin(), catalog.get_store_locations().end());
   *head.mutable_retired_stores() = {catalog.get_retired_stores().begin(), catalog.get_retired_stores().end()};

@@ -66,9 +66,16 @@ Result<> convert_legacy_positions(const ReleaseQuery& query, BlobStore& first_st
 
 }  // namespace
 
-Result<> advance_epoch(LogCursor& cursor, std::int64_t lineage_id, std::int64_t epoch,
+Result<> advance_epoch(LogCursor& cursor, std::int64_t lineage_id, std::int64_t epoch, const EpochNonces& nonces,
                        const std::optional<std::string>& selected_tenant, const RetainedSequenceQuery& find_retained) {
-  if (cursor.lineage_id() != lineage_id) cursor.clear_positions();
+  if (cursor.lineage_id() == lineage_id && cursor.epoch() > epoch) {
+    return make_error(ErrorCode::Unavailable,
+                      "the cursor is newer than the catalog or its exported log, which a ground node must update; if "
+                      "the catalog and the stores have both been restored, start a new cursor");
+  }
+  const bool is_epoch_reused =
+      cursor.epoch_nonce() != 0 && nonces.contains(cursor.epoch()) && nonces.at(cursor.epoch()) != cursor.epoch_nonce();
+  if (cursor.lineage_id() != lineage_id || is_epoch_reused) cursor.clear_positions();
   for (auto& [tenant, position] : *cursor.mutable_positions()) {
     const std::int64_t position_epoch = position.epoch() != 0 ? position.epoch() : cursor.epoch();
     const bool is_selected_tenant = tenant == selected_tenant.value_or(tenant);
@@ -81,6 +88,7 @@ Result<> advance_epoch(LogCursor& cursor, std::int64_t lineage_id, std::int64_t 
   }
   cursor.set_lineage_id(lineage_id);
   cursor.set_epoch(epoch);
+  cursor.set_epoch_nonce(nonces.contains(epoch) ? nonces.at(epoch) : 0);
   return {};
 }
 
@@ -135,9 +143,11 @@ Result<ReleasePage> read_log_page(const CatalogReader& catalog, const ReleaseQue
   const ReleaseFilter& filter = query.filter;
   ASSIGN_OR_RETURN(BlobStore* const first_store, catalog.get_first_store());
   ASSIGN_OR_RETURN(LogCursor cursor, parse_log_cursor(query, *first_store));
-  if (cursor.lineage_id() == catalog.get_lineage_id() && cursor.epoch() > catalog.get_epoch())
-    return make_error(ErrorCode::Unavailable, "the cursor is newer than the catalog, which a ground node must recover");
-  RETURN_IF_ERROR(advance_epoch(cursor, catalog.get_lineage_id(), catalog.get_epoch(), filter.tenant,
+  ASSIGN_OR_RETURN(const auto epoch_rows, catalog.read_rows({"SELECT epoch, nonce FROM epochs WHERE epoch IN ($1, $2)",
+                                                             {cursor.epoch(), catalog.get_epoch()}}));
+  EpochNonces nonces;
+  for (const SqlRow& row : epoch_rows) nonces[row[0].get_integer()] = row[1].get_integer();
+  RETURN_IF_ERROR(advance_epoch(cursor, catalog.get_lineage_id(), catalog.get_epoch(), nonces, filter.tenant,
                                 std::bind_front(find_retained_sequence, std::cref(catalog))));
   ASSIGN_OR_RETURN(const auto tenants, catalog.select_tenants(filter.tenant));
   ASSIGN_OR_RETURN(const auto unread_counts, count_unread_releases(catalog, cursor, tenants));
