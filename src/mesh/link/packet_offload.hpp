@@ -76,10 +76,12 @@ void seal_run(PacketCipher& cipher, const OutgoingRun& run, DatagramWriter& writ
 void seal_deferred_runs(const NumberedKey& key, std::span<const OutgoingRun> runs, MixtureBuffers& buffers,
                         DatagramWriter& writer);
 
-/// Returns the packet number with the lower bits `truncated_number` that is nearest to `highest_number`.
+/// Returns the packet number with the lower bits `truncated_number` that is nearest to `highest_number`. If that
+/// is negative, returns 0, which no packet has.
 constexpr std::uint64_t expand_packet_number(std::uint32_t truncated_number, std::uint64_t highest_number) {
   const auto distance = static_cast<std::int32_t>(truncated_number - static_cast<std::uint32_t>(highest_number));
-  return highest_number + static_cast<std::uint64_t>(std::int64_t{distance});
+  const std::uint64_t number = highest_number + static_cast<std::uint64_t>(std::int64_t{distance});
+  return distance < 0 && number > highest_number ? 0 : number;
 }
 
 /// `datagram` has at least kSealedPrefixBytes.

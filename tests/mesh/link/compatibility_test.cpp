@@ -51,6 +51,14 @@ TEST(LinkCompatibilityTest, PacketNumbersContinueBeyond32Bits) {
   }
 }
 
+TEST(LinkCompatibilityTest, PacketNumberBelowZeroIsRejected) {
+  ReplayWindow window;
+  ASSERT_TRUE(window.accept_number(5));
+  for (const std::uint32_t truncated_number : {0xffff'ffffU, 0x8000'0005U})
+    EXPECT_FALSE(window.accept_number(expand_packet_number(truncated_number, window.get_highest_number())));
+  EXPECT_EQ(window.get_highest_number(), 5);
+}
+
 TEST(LinkCompatibilityTest, UsableLinkHasTheFeaturesOfBothEnds) {
   for (std::uint64_t seed = 0; seed < 50; ++seed) {
     LinkPair pair({.conditions = {20_mbps, 10ms, 0.3}, .seed = seed});
