@@ -101,7 +101,7 @@ void SendJob::clear() {
 
 std::span<const ReceivedBatch> Lane::read_batches(UdpSocket& socket, std::size_t slot_count, std::size_t symbol_bytes) {
   for (std::size_t index = 0; index < slot_count; ++index)
-    symbol_slots_[index].prepare_batch(symbol_bytes, slots_[index]);
+    symbol_slots_[index].prepare_batch(index < kSymbolSlotCount ? symbol_bytes : 0, slots_[index]);
   batch_count_ = socket.receive_batches(std::span(slots_).first(slot_count)).size();
   return std::span(slots_).first(batch_count_);
 }

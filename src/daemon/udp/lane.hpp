@@ -121,7 +121,8 @@ class alignas(64) Lane {
     TimePoint empty_time;  ///< When a receive call of an earlier drain last emptied the socket.
   };
 
-  /// Makes one system call. Unless `symbol_bytes` is 0, the kernel writes into the blocks of symbols of that size.
+  /// Makes one system call. Unless `symbol_bytes` is 0, the kernel writes the first batches into the blocks of
+  /// symbols of that size.
   std::span<const ReceivedBatch> read_batches(UdpSocket& socket, std::size_t slot_count, std::size_t symbol_bytes);
   /// Appends the batches of the last read_batches() to `job`.
   void decrypt_batches(const Drain& drain, ReceiveJob& job);
@@ -129,6 +130,9 @@ class alignas(64) Lane {
   void seal_datagrams(const SendJob& job, SendBuffer& buffer);
 
  private:
+  /// Each reserves symbols for the longest batch. A call has more slots only after short batches, which are copied.
+  static constexpr std::size_t kSymbolSlotCount = 4;
+
   void decrypt_batch(const ReceivedBatch& batch, SymbolSlot& symbols, const Drain& drain, ReceiveJob& job);
 
   ReceiveSlots slots_;

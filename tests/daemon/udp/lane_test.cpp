@@ -1,4 +1,6 @@
 // With any number of threads, a network must send and accept exactly what the links would on their own.
+#include "daemon/udp/lane.hpp"
+
 #include <gtest/gtest.h>
 #include <poll.h>
 
@@ -243,6 +245,33 @@ INSTANTIATE_TEST_SUITE_P(ThreadCounts, LaneTest, testing::ValuesIn(kEagerSetting
 INSTANTIATE_TEST_SUITE_P(ThreadCounts, EagerLaneTest, testing::ValuesIn(kEagerSettings), format_thread_count);
 INSTANTIATE_TEST_SUITE_P(DefaultUtilization, LaneTest, testing::Values(UdpSettings{.thread_count = 4}),
                          format_thread_count);
+
+TEST(LaneMemoryTest, ShortBatchesReserveFewSymbols) {
+  SocketAddress address = *SocketAddress::parse("127.0.0.1:1");
+  address.storage.sin6_port = 0;
+  NetworkCounters counters;
+  Result<UdpSocket> socket = UdpSocket::open(address, {.use_offload = false}, counters);
+  ASSERT_TRUE(socket);
+  constexpr std::size_t kSlotCount = std::tuple_size_v<ReceiveSlots>;
+  constexpr SymbolFormat kFormat;
+  address = get_bound_address(socket->get_descriptor());
+  for (std::size_t index = 0; index < kSlotCount; ++index)
+    std::ranges::fill(socket->append_datagram(address, kFormat.get_datagram_bytes()), 0);
+  socket->flush_datagrams();
+
+  Lane lane;
+  pollfd input{socket->get_descriptor(), POLLIN, 0};
+  for (std::size_t batch_count = 0; batch_count < kSlotCount;) {
+    ASSERT_EQ(poll(&input, 1, 10'000), 1);
+    std::size_t reserved_bytes = 0;
+    for (const ReceivedBatch& batch : lane.read_batches(*socket, kSlotCount, kFormat.get_symbol_bytes())) {
+      ++batch_count;
+      for (const iovec& piece : batch.pieces) reserved_bytes += piece.iov_len;
+    }
+    EXPECT_GT(reserved_bytes, 0);
+    EXPECT_LT(reserved_bytes, 300'000);
+  }
+}
 
 /// Lanes without jobs, whose owner requests threads once a millisecond of virtual time.
 struct LoadedThreads {
