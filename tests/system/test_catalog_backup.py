@@ -2,7 +2,8 @@
 
 import shutil
 import signal
-from contextlib import ExitStack
+import sqlite3
+from contextlib import ExitStack, closing
 
 import pytest
 from catalog_access import (adopt_store, back_up_catalog, find_sqlite_path, read_documents, remove_catalog,
@@ -10,12 +11,13 @@ from catalog_access import (adopt_store, back_up_catalog, find_sqlite_path, read
 from fleet_operator import configure_commanded_fleet, start_commanded_fleet
 from local_fleet import TENANT, run_crossflow, wait_until
 from postgres_server import PostgresServer
+from test_bucket_restore import minio
 from test_command_persistence import get_weights, publish_change
-from test_store_changes import add_directory
+from test_store_changes import add_directory, rebuild_catalog
 from test_store_identity import run_store_command, wait_for_fault, wait_for_link
 from test_tenant_delivery import TenantFixture, read_tree, webhook
 
-__all__ = ["webhook"]
+__all__ = ["minio", "webhook"]
 
 
 @pytest.fixture(params=["sqlite", "postgres"])
@@ -123,6 +125,27 @@ def test_delivery_of_a_lost_release_does_not_count_for_the_next_one_with_its_id(
     adopt_store(site.fleet)
     assert site.run_releases("deliver", "--to", "inbox", "--remove-after", "0s") == ["scene"]
     assert read_tree(site.inbox) == {"scene": "scene"}
+
+
+def test_bucket_keeps_documents_that_exceed_the_limit_of_one_response(fleet, minio):
+    fleet.catalog = "sqlite"
+    fleet.start_nodes()
+    ground = fleet.nodes["ground"]
+    publish_change(fleet, ground, "policy", "set", TENANT, "--weight", "7")
+
+    def run_statement(sql):
+        with closing(sqlite3.connect(*fleet.directory.glob("catalog-*.sqlite"), isolation_level=None)) as catalog:
+            return catalog.execute(sql).fetchall()
+
+    for index in range(2):
+        run_statement(f"INSERT INTO documents VALUES ('commands/other.1/{index}', zeroblob(33 << 20))")
+    [(number,)] = run_statement("SELECT snapshot_number FROM backup_state")
+    publish_change(fleet, ground, "policy", "set", TENANT, "--weight", "8")
+    wait_until(lambda: run_statement("SELECT snapshot_number FROM backup_state") != [(number,)])
+    query = "SELECT name, length(body) FROM documents WHERE name LIKE 'commands/%' AND name NOT LIKE '%telemetry%'"
+    documents = sorted(run_statement(query))
+    assert rebuild_catalog(fleet) == ""
+    assert sorted(run_statement(query)) == documents
 
 
 def test_rollback_of_the_catalogs_volume_loses_no_command(fleet):

@@ -15,10 +15,10 @@ namespace crossflow {
 namespace {
 
 // backups/snapshots/NUMBER     replaces the earlier snapshots
-// backups/uploads/HASH         a block of an upload that the snapshot names
+// backups/documents/HASH       a large document that the snapshot names
 // backups/changes/GROUP/NUMBER rows of kTables; never removed
 constexpr char kSnapshotArea[] = "backups/snapshots";
-constexpr char kUploadArea[] = "backups/uploads";
+constexpr char kDocumentArea[] = "backups/documents";
 constexpr char kChangeArea[] = "backups/changes";
 constexpr int kGroupShift = 16;
 constexpr std::size_t kPageRowCount = 10'000;
@@ -27,8 +27,8 @@ constexpr Duration kStoreTimeout = 3s;
 /// Satellites repeat their telemetry, and a backup must not keep the stream keys that the fleet has retired.
 constexpr char kIsSaved[] =
     "(name LIKE 'commands/%' AND name NOT LIKE 'commands/telemetry%' OR name LIKE 'delivery-%')";
-/// These documents are large, and never change.
-constexpr char kIsUpload[] = "name LIKE 'commands/uploads%'";
+/// The blocks of uploads and the entries of logs never change, so each large one is read and written once.
+constexpr char kIsLarge[] = "(name LIKE 'commands/%' AND length(body) > 16384)";
 
 /// A row needs a backup while its column backup_stamp differs from `stamp`, as in the table's partial index.
 struct TableBackup {
@@ -72,7 +72,7 @@ const TableBackup kTables[] = {
       " SET record = $5, backup_stamp = $1"}}};
 
 /// The indices of a snapshot's tables.
-enum SnapshotTable : std::uint8_t { Documents, UploadNames, DeliveryTenants, SnapshotTableCount };
+enum SnapshotTable : std::uint8_t { Documents, LargeNames, DeliveryTenants, SnapshotTableCount };
 
 /// Returns "(column, ...) OPERATION ($FIRST, ...)".
 std::string compare_key(const TableBackup& table, std::string_view operation, std::size_t first_parameter) {
@@ -125,6 +125,11 @@ Result<StatementResults> read_tables(BlobStore& store, const std::string& key, s
 
 std::string compute_hash(std::string_view text) { return to_hex(compute_sha256(as_byte_view(text))); }
 
+/// `row` has the name and the size, which tells the entries of a new log from those of the previous one.
+std::string compute_document_hash(const SqlRow& row) {
+  return compute_hash(fmt::format("{} {}", row.at(0).get_text(), row.at(1).get_integer()));
+}
+
 /// Omits temporary files.
 Result<std::set<std::uint64_t>> list_numbers(BlobStore& store, const std::string& area) {
   ASSIGN_OR_RETURN(const auto names, store.list_entries(area));
@@ -144,15 +149,18 @@ Result<> create_areas(BlobStore& store, std::initializer_list<std::string> areas
 }
 
 Result<> write_snapshot(Database& database, BlobStore& store, std::uint64_t number, const std::string& snapshot,
-                        std::span<const SqlRow> upload_names) {
-  RETURN_IF_ERROR(create_areas(store, {kSnapshotArea, kUploadArea}));
-  ASSIGN_OR_RETURN(const auto stored_hashes, store.list_entries(kUploadArea));
+                        std::span<const SqlRow> large_names) {
+  RETURN_IF_ERROR(create_areas(store, {kSnapshotArea, kDocumentArea}));
+  ASSIGN_OR_RETURN(const auto stored_hashes, store.list_entries(kDocumentArea));
   std::set<std::string> unused_hashes(stored_hashes.begin(), stored_hashes.end());
-  for (const SqlRow& name : upload_names) {
-    const std::string hash = compute_hash(name[0].get_text());
+  for (const SqlRow& name : large_names) {
+    const std::string hash = compute_document_hash(name);
     if (unused_hashes.erase(hash) > 0) continue;
-    ASSIGN_OR_RETURN(const auto block, database.run_read({{"SELECT name, body FROM documents WHERE name = $1", name}}));
-    RETURN_IF_ERROR(store.replace_record(fmt::format("{}/{}", kUploadArea, hash), encode_tables(block)));
+    ASSIGN_OR_RETURN(const auto document,
+                     database.run_read({{"SELECT name, body FROM documents WHERE name = $1", name}}));
+    if (document[0].rows.empty())
+      return make_error(ErrorCode::Unavailable, "{} has just been removed", name[0].get_text());
+    RETURN_IF_ERROR(store.replace_record(fmt::format("{}/{}", kDocumentArea, hash), encode_tables(document)));
   }
   RETURN_IF_ERROR(store.create_record(fmt::format("{}/{}", kSnapshotArea, number), snapshot));
   ASSIGN_OR_RETURN(const auto numbers, list_numbers(store, kSnapshotArea));
@@ -165,7 +173,7 @@ Result<> write_snapshot(Database& database, BlobStore& store, std::uint64_t numb
   ASSIGN_OR_RETURN(const auto rows,
                    database.read_rows({"SELECT 1 FROM backup_state WHERE last_number = $1", {number}}));
   for (const std::string& hash : rows.empty() ? std::set<std::string>() : unused_hashes)
-    RETURN_IF_ERROR(store.remove_record(fmt::format("{}/{}", kUploadArea, hash)));
+    RETURN_IF_ERROR(store.remove_record(fmt::format("{}/{}", kDocumentArea, hash)));
   return {};
 }
 
@@ -200,8 +208,8 @@ Result<> reset_stamps(Database& database, const CatalogState& state) {
 Result<bool> write_backup(Database& database, BlobStore& store, const CatalogState& state, const StoreRow& store_row,
                           WallTime now) {
   Statements queries{
-      {fmt::format("SELECT name, body FROM documents WHERE {} AND NOT {} ORDER BY name", kIsSaved, kIsUpload)},
-      {fmt::format("SELECT name FROM documents WHERE {} ORDER BY name", kIsUpload)},
+      {fmt::format("SELECT name, body FROM documents WHERE {} AND NOT {} ORDER BY name", kIsSaved, kIsLarge)},
+      {fmt::format("SELECT name, length(body) FROM documents WHERE {} AND {} ORDER BY name", kIsSaved, kIsLarge)},
       {"SELECT tenant, start_time, CASE WHEN queued_sequence IS NULL THEN 0 ELSE 1 END FROM delivery_tenants"
        " ORDER BY tenant"}};
   for (const TableBackup& table : kTables) {
@@ -251,7 +259,7 @@ Result<bool> write_backup(Database& database, BlobStore& store, const CatalogSta
     has_more |= changes[index].rows.size() == kPageRowCount;
   }
   if (!has_snapshot) {
-    RETURN_IF_ERROR(write_snapshot(database, store, number, snapshot, results[UploadNames].rows));
+    RETURN_IF_ERROR(write_snapshot(database, store, number, snapshot, results[LargeNames].rows));
     updates.push_back({"UPDATE backup_state SET snapshot_number = $1, snapshot_hash = $2 WHERE snapshot_number < $1",
                        {number, hash}});
   }
@@ -296,12 +304,11 @@ Result<Statements> read_snapshot_statements(const StoredRecord& record) {
   ASSIGN_OR_RETURN(StatementResults tables, read_tables(*record.store, record.key, SnapshotTableCount));
   Statements statements{{fmt::format("DELETE FROM documents WHERE {}", kIsSaved)}};
   for (SqlRow& row : tables[Documents].rows) statements.push_back({kDocumentInsertion, std::move(row)});
-  for (const SqlRow& name : tables[UploadNames].rows) {
-    // Without a block, its command fails with that reason.
-    auto block = read_tables(*record.store, fmt::format("{}/{}", kUploadArea, compute_hash(name.at(0).get_text())), 1);
-    RETURN_IF_ERROR(ignore_error(ErrorCode::Corrupt, block.map([](const auto&) {})));
-    if (block && !block->front().rows.empty())
-      statements.push_back({kDocumentInsertion, std::move(block->front().rows[0])});
+  for (const SqlRow& name : tables[LargeNames].rows) {
+    const auto document =
+        read_tables(*record.store, fmt::format("{}/{}", kDocumentArea, compute_document_hash(name)), 1);
+    RETURN_IF_ERROR(document);
+    for (const SqlRow& row : document->front().rows) statements.push_back({kDocumentInsertion, row});
   }
   for (SqlRow& row : tables[DeliveryTenants].rows) {
     // A delivery that had started passes the whole log again, and skips the releases that have a row.
@@ -392,7 +399,7 @@ Result<> restore_operations(Database& database, const StoreTable& locations, con
     Result<Statements> statements =
         record.is_snapshot ? read_snapshot_statements(record) : read_change_statements(record);
     if (!statements && statements.error().code == ErrorCode::Corrupt) {
-      statements.error().message += fmt::format("; restore it, or remove it to continue without {}",
+      statements.error().message += fmt::format("; restore it, or remove {} to continue without {}", record.key,
                                                 record.is_snapshot ? "the commands" : "some deliveries' state");
     }
     RETURN_IF_ERROR(statements);
