@@ -22,6 +22,8 @@ A copy in progress returns as waiting, and takes the path of a restored catalog,
 Each record takes a claim number, which the catalog commits first. A higher one in a store thus proves a loss, and the recovery replays it before any query or
 command is answered. That also reveals a rollback which keeps the file's inode and has lost no release. Commands and policy are saved before their reply, and the rest every second.
 A failure is only logged, because the change is already in force. The records go to the first active store that answers in 3 s. When a store leaves or is adopted, all rows are saved again.
+My first snapshot held the whole command log, which a bucket cannot return above 64 MiB. Each document above 16 KiB is now a record of its own.
+The delivery and removal of 20,000 files wrote 40 records with 7.9 MB, and the last one followed within 0.6 s, in one run on each database.
 Telemetry returns by itself, and the stream keys are omitted so that no retired key lasts.
 
 `test_restored_catalog_sends_no_command_that_a_lost_one_has_overruled` still failed afterwards. A control without the restore failed too: both commands run, in their order.
@@ -58,7 +60,7 @@ of the backup makes `store lost` name it.
 ## What remains
 
 1. `simulate-faults` writes no backup, so only system tests cover the replay. Its cost beside 1,000 deliveries a second is not measured.
-2. A snapshot has the whole command log, so each confirmation costs its size, up to 44 MiB. `backups/changes/` gains up to a record a second, and is never compacted.
+2. Each confirmation writes all small documents again. `backups/changes/` gains up to a record a second, and is never compacted.
 3. The backup has one copy. If its store is lost together with the catalog, the other stores have at most an older one, and nothing says so.
 4. A rebuild could search a directory for the files of a damaged entry. It renumbers the log, so cursors repeat everything.
 5. `store add` copies no grant, so a tenant cannot read the new store's files until `tenant grant` is repeated.
