@@ -119,6 +119,7 @@ its paths; [the manual](../README.md#manual) describes today's. [`bugs`](bugs/) 
 - [Shards against the pipeline](relay-shards.md)
 - [Several cores for one node's packets](packet-threads.md)
 - [Runs of packets, and lanes](packet-lanes.md)
+- [Review of runs and lanes](packet-lanes-review.md)
 - [Fewer wake-ups of a busy satellite](step-coalescing.md)
 - [Memory layout, slow deletion and the measuring method](node-memory-layout.md)
 - [The event loop and the emulated network](event-loop.md)

@@ -108,7 +108,7 @@ The congestion controller takes over 10% loss in fades for an overflow, until 6 
 
 ## What remains
 
-1. Keep a relay that its processor limits from filling its queue, by lowering its credit under high load. That is probably half of the gap to the prototype, and would shorten its steps, which now read up to 32 MB.
+1. Shorten a saturated relay's steps, which read up to 32 MB. [Less credit alone](packet-lanes-review.md#less-credit-for-a-saturated-relay) gained a real relay nothing.
    Then measure whether sending a symbol on the lane that received it pays.
 2. Add lanes by backlog, not by busy time. A saturated relay uses three of four cores, and all four gave 15% more.
 3. A batch's `std::vector<Symbol>` has 1 KiB, which glibc treats as a large allocation. An 8-byte `Symbol`, or reuse of those vectors, could save up to 6%.

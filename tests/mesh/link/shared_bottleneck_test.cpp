@@ -380,6 +380,28 @@ TEST(SharedBottleneckTest, ShortPauseOfBackhaulIsNotOverflow) {
   }
 }
 
+/// The backhaul loses 5% of its packets from its third second on. `early_percent` of its bursts arrive 4 ms early.
+double measure_lossy_backhaul_efficiency(std::uint64_t early_percent) {
+  LinkPairOptions options{.conditions = {400_mbps, 200us}, .receiver_role = Role::Ground};
+  options.settings.poll_interval = 1ms;
+  options.settings.backhaul_group = std::make_shared<BackhaulGroup>(kPacketBytes, 1ms, kStartTime);
+  LinkPair pair(options);
+  pair.forward.next_hop = [=, random = Random(1), burst_time = TimePoint(), delay = Duration()](ByteCount,
+                                                                                                TimePoint now) mutable {
+    if (std::exchange(burst_time, now) != now) delay = random.draw_below(100) < early_percent ? 0ms : 4ms;
+    return now > kStartTime + 2s && random.draw_below(100) < 5 ? std::nullopt : OptionalTime(now + delay);
+  };
+  pair.measure_efficiency(15s);
+  return pair.measure_efficiency(2s);
+}
+
+TEST(SharedBottleneckTest, RareEarlyPacketsDoNotSlowALossyBackhaul) {
+  EXPECT_GT(measure_lossy_backhaul_efficiency(/*early_percent=*/0), 0.9);
+  const double efficiency = measure_lossy_backhaul_efficiency(/*early_percent=*/3);
+  // Expected to fail: the usual delay looks like a standing queue, so all loss counts as overflow.
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(efficiency, 0.9), "efficiency");
+}
+
 TEST(SharedBottleneckTest, JitterDoesNotLowerTheCapacity) {
   LinkPairOptions options{.conditions = {400_mbps, kBackhaulDelay}};
   options.settings.poll_interval = 1ms;
