@@ -2,6 +2,7 @@
 
 import json
 import os
+import re
 import shutil
 import signal
 import sqlite3
@@ -280,6 +281,13 @@ def test_killed_deliveries_to_a_bucket_leave_each_file_at_its_name(site, request
         with run_in_background(site, *arguments, "--tenant", TENANT, env=environment) as process:
             process.stdout.readline()
             time.sleep(delay_s)
+    command = [BINARY, *arguments, "--store", "store", "--tenant", TENANT]
+    errors = subprocess.run(command, cwd=site.directory, env=environment, capture_output=True, text=True).stderr
+    # After a kill during a completion, MinIO can have neither the upload nor the object. That needs --again.
+    lost_ids = re.findall(rf"{TENANT}/(\w+) yet: cannot tell whether the tenant has had", errors)
+    assert len(lost_ids) <= 3 and len(errors.splitlines()) == len(lost_ids) + bool(lost_ids), errors
+    if lost_ids:
+        site.run_command(*arguments, "--again", *lost_ids, env=environment)
     site.run_command(*arguments, env=environment)
     assert site.read_json("releases", "backlog")[0]["file_count"] == 0
     assert minio.send_request(f"{BUCKET}?list-type=2").count("<Key>") == len(contents)
