@@ -1,6 +1,7 @@
 #include "testbed/emulator/deployment_cleanup.hpp"
 
 #include <fcntl.h>
+#include <fnmatch.h>
 
 #include <set>
 
@@ -78,7 +79,8 @@ void print_preserved_path(const fs::path& path, const Error& cause) {
   fmt::print("Keeping {}: {}\n", path.string(), cause.message);
 }
 
-/// Returns whether the nodes' directories hold only their configurations and logs.
+/// Returns whether the nodes' directories hold only their configurations, their logs and the default catalog, which a
+/// retained store needs.
 bool has_only_node_files(const Deployment& deployment) {
   std::set<fs::path> generated_paths;
   for (const NodeIndex node : deployment.local_nodes) {
@@ -88,7 +90,8 @@ bool has_only_node_files(const Deployment& deployment) {
   std::error_code error;
   for (fs::recursive_directory_iterator entry(deployment.output_directory / kNodesDirectoryName, error);
        !error && entry != fs::recursive_directory_iterator(); entry.increment(error)) {
-    if (!generated_paths.contains(entry->path())) return false;
+    const bool is_catalog = ::fnmatch("catalog-????????.sqlite*", entry->path().filename().c_str(), 0) == 0;
+    if (!is_catalog && !generated_paths.contains(entry->path())) return false;
   }
   return !error;
 }

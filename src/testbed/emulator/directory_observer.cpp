@@ -51,7 +51,8 @@ class DirectoryObserver final : public StoreObserver {
     for (const fs::path location : context_.deployment.store_locations) {
       for (const auto& [tenant, policy] : context_.scenario.policy) {
         const fs::path directory = location / tenant;
-        RETURN_IF_ERROR(get_posix_file_system().create_directory(directory));
+        // A ground node may not have created `location` yet.
+        RETURN_IF_ERROR(create_directories(get_posix_file_system(), directory));
         const int watch = ::inotify_add_watch(inotify_.get(), directory.c_str(), IN_CREATE | IN_MOVED_TO);
         if (watch < 0) return make_errno_error(ErrorCode::Io, "cannot watch {} with inotify", directory.string());
         tenant_directories_[watch] = directory;
