@@ -162,7 +162,8 @@ def test_revocation_dates_the_releases_of_a_store_that_is_unmounted(fleet: Local
     keys = fleet.directory / "keys"
     revocation = run_crossflow("keys", "revoke", "ground", "--keys", keys, "--socket", other.socket_path)
     assert "correct the revocation's date" not in revocation.stderr
-    revocation_time = (keys / "ca.crt").read_text().split()[-2]
+    [revocation_line] = (line for line in (keys / "ca.crt").read_text().splitlines() if line.startswith("Revoked:"))
+    revocation_time = revocation_line.split()[-2]
     assert datetime.fromisoformat(revocation_time).timestamp() > min_release_time
 
 

@@ -5,6 +5,7 @@ from pathlib import Path
 
 import pytest
 
+from catalog_access import run_sql
 from fleet_operator import Operator, configure_commanded_fleet, start_commanded_fleet
 from local_fleet import LAST_RELEASE_BINARY, REPOSITORY, TENANT, LocalFleet, wait_until
 from test_interrupted_commands import inject_fault
@@ -33,10 +34,18 @@ def get_state(fleet: LocalFleet) -> str:
     return str(fleet.nodes["source"].send_request("GET", f"/v1/transfers/{ORDER}").json["state"])
 
 
-def hide_store(fleet: LocalFleet) -> Path:
+def start_outage(fleet: LocalFleet) -> Path:
+    """Makes the store and the catalog's table of commands unreadable."""
+    wait_until(lambda: "log_error" not in fleet.nodes["ground"].send_request("GET", "/v1/fleet/command-targets").json)
+    run_sql(fleet, "ALTER TABLE documents RENAME TO hidden_documents")
     hidden_path = fleet.store_directory.rename(fleet.directory / "hidden-store")
     wait_until(lambda: "log_error" in fleet.nodes["ground"].send_request("GET", "/v1/fleet/command-targets").json)
     return hidden_path
+
+
+def end_outage(fleet: LocalFleet, hidden_path: Path) -> None:
+    hidden_path.rename(fleet.store_directory)
+    run_sql(fleet, "ALTER TABLE hidden_documents RENAME TO documents")
 
 
 def check_cancellation_after_its_conflict(fleet: LocalFleet, cancellation_id: str, exit_code: int = 0) -> None:
@@ -58,13 +67,30 @@ def test_cancellation_waits_for_the_copy_during_a_store_outage(fleet: LocalFleet
     fleet.nodes["relay-0"].stop()
     copy_id = operator.queue_command(step, ORDER, "--node", "source", "--file-id", "copy")
     cancellation_id = operator.queue_command("cancel", ORDER, "--node", "source")
-    hidden_path = hide_store(fleet)
+    hidden_path = start_outage(fleet)
     fleet.start_nodes()
     operator.run_command("logs", "source")
     assert get_state(fleet) == "conflict"
-    hidden_path.rename(fleet.store_directory)
+    end_outage(fleet, hidden_path)
     for command_id in copy_id, cancellation_id:
         operator.run_command("result", command_id)
+    release_path = fleet.store_directory / TENANT / "copy" / name
+    wait_until(release_path.exists)
+    assert release_path.read_text() == CONTENTS
+
+
+@pytest.mark.parametrize("step, name", [("resend", "scene"), ("export", "order.partial")])
+def test_cancellation_keeps_the_copy_if_only_the_store_is_absent(fleet: LocalFleet, step: str, name: str) -> None:
+    operator = start_fleet_with_conflict(fleet)
+    fleet.nodes["relay-0"].stop()
+    copy_id = operator.queue_command(step, ORDER, "--node", "source", "--file-id", "copy")
+    cancellation_id = operator.queue_command("cancel", ORDER, "--node", "source")
+    hidden_path = fleet.store_directory.rename(fleet.directory / "hidden-store")
+    wait_until(lambda: "store" in operator.ground.get_faults())
+    fleet.start_nodes()
+    for command_id in copy_id, cancellation_id:
+        operator.run_command("result", command_id)
+    hidden_path.rename(fleet.store_directory)
     release_path = fleet.store_directory / TENANT / "copy" / name
     wait_until(release_path.exists)
     assert release_path.read_text() == CONTENTS
@@ -153,9 +179,9 @@ def test_cancellation_of_a_store_outage_deletes_the_conflict_that_it_causes(flee
     source.stop()
     # The cancellation waits for this command, which the blocked journal delays until the conflict exists.
     operator.queue_command("list-watched", "source")
-    hidden_path = hide_store(fleet)
+    hidden_path = start_outage(fleet)
     cancellation_id = operator.run_json("cancel", ORDER, "--node", "source", "--no-wait", exit_code=4)["id"]
-    hidden_path.rename(fleet.store_directory)
+    end_outage(fleet, hidden_path)
     wait_until(lambda: operator.get_command(cancellation_id)["is_confirmed"])
     check_cancellation_after_its_conflict(fleet, cancellation_id)
 
@@ -181,11 +207,11 @@ def test_ground_node_without_the_log_cannot_delete_an_undeliverable_copy(fleet: 
     operator = start_fleet_with_conflict(fleet)
     fleet.nodes["relay-0"].stop()
     resend_id = operator.queue_command("resend", ORDER, "--node", "source")
-    hidden_path = hide_store(fleet)
+    hidden_path = start_outage(fleet)
     operator.ground.stop()
     start_commanded_fleet(fleet)
     operator.run_command("cancel", ORDER, "--node", "source", exit_code=6)
-    hidden_path.rename(fleet.store_directory)
+    end_outage(fleet, hidden_path)
     wait_until(lambda: operator.get_command(resend_id).get("finished_time"))
     operator.run_command("result", resend_id)
 
@@ -249,8 +275,8 @@ def test_adoption_needs_no_state_volume(fleet: LocalFleet) -> None:
     wait_until(lambda: not source.get_faults())
 
 
-def test_command_that_needs_the_absent_store_exits_as_unavailable(fleet: LocalFleet) -> None:
+def test_command_that_needs_the_unreadable_log_exits_as_unavailable(fleet: LocalFleet) -> None:
     start_commanded_fleet(fleet)
-    hide_store(fleet)
+    start_outage(fleet)
     for arguments in ["set", "source", "log.level=debug"], ["rotate-key", "source"]:
         assert "cannot be ordered" in Operator(fleet).run_command(*arguments, exit_code=4).stderr

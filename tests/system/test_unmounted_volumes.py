@@ -16,10 +16,10 @@ site = test_tenant_delivery.site
 # Any other setting needs a check against systemd.exec(5), because many imply a mount namespace.
 SETTINGS_WITHOUT_MOUNTS = set("""
     AmbientCapabilities CapabilityBoundingSet DevicePolicy Environment EnvironmentFile ExecReload ExecStart Group
-    LockPersonality MemoryDenyWriteExecute NoNewPrivileges ProtectClock ProtectHostname RemoveIPC Restart RestartSec
-    RestrictAddressFamilies RestrictNamespaces RestrictRealtime RestrictSUIDSGID RuntimeDirectory RuntimeDirectoryMode
-    RuntimeDirectoryPreserve StateDirectory StateDirectoryMode SystemCallArchitectures SystemCallErrorNumber
-    SystemCallFilter Type UMask User WorkingDirectory""".split())
+    LimitCORE LockPersonality MemoryDenyWriteExecute NoNewPrivileges ProtectClock ProtectHostname RemoveIPC Restart
+    RestartSec RestrictAddressFamilies RestrictNamespaces RestrictRealtime RestrictSUIDSGID RuntimeDirectory
+    RuntimeDirectoryMode RuntimeDirectoryPreserve StateDirectory StateDirectoryMode SystemCallArchitectures
+    SystemCallErrorNumber SystemCallFilter Type UMask User WorkingDirectory""".split())
 
 
 @pytest.mark.parametrize("unit_name", ["crossflow@.service", "crossflow-deliver@.service"])
