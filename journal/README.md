@@ -33,6 +33,7 @@ its paths; [the manual](../README.md#manual) describes today's. [`bugs`](bugs/) 
 - [A faster solver, and its time in the simulator](faster-solver.md)
 - [The order of a tenant's files](file-order.md)
 - [Two time scales](two-time-scales.md)
+- [Review of local rounds and deadlines](local-rounds-review.md)
 - [Keeping the prices behind a switch](prices-switch.md)
 - [Border coupling and the fleet-wide level](border-coupling.md)
 - [Rounds: domain size, round period and control delay](control-rounds.md)

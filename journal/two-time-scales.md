@@ -91,7 +91,7 @@ The simulator does not charge a local round, which takes about 0.13 ms for 60 sa
 
 1. Repeat the large fleets on more seeds, and with faults. `large` and `giant` in `benchmarks/mesh` are those scenarios. The 600-satellite profiles keep their domains of two planes.
 2. Random fleets still miss their target with a fast solver. Of 404 with up to 40 satellites (from seed 720001), 10 violate promise 4, and the target is 1%. Most have churn, and none was traced.
-   Seed 720084, with a slow backhaul, has .581 / .317. It passes on b5c03bc0, and already fails without local rounds, so a later change of the data path is the likely cause.
+   Seed 720084, with a slow backhaul, has .581 / .317. [The review](local-rounds-review.md) has its cause and its fix.
 3. A new border link, or a merge, waits for the next plan. A local round could use it at once if the neighbor announced its distance. That is the likely cause of the failures on rings with a slow solver.
 4. Every coordinator still solves the plan. One planner with a standby would free the others' cores, and remove the flooded summaries and the digests. It saves no delay.
 5. Let `simulate-fleets` draw a solver time, so that local rounds are in the random tests. `LocalRoundsTest` covers them without data packets. Their limits were calibrated without that time.
