@@ -44,7 +44,7 @@ Medians of three runs of 45 satellites, 3 stations and 3 ground nodes, with the 
 | Idle station, thousandths of a core | 0.88 to 0.93 | | 0.88 to 0.97 |
 | Idle ground node | 1.7 to 1.8 | | **3.6 to 4.0** |
 
-The satellites' single runs range from 0.44 to 0.57 in every build. The full executable's further 4 MB are pages of files, which the nodes of a host share. An idle ground node costs twice as much as before. I did not profile it; it has six more threads, and the catalog.
+The satellites' single runs range from 0.44 to 0.57 in every build. The full executable's further 4 MB are pages of files, which the nodes of a host share. An idle ground node costs twice as much as before. In one further run, two thirds of the increase were outside the node's thread, and the node read its catalog over ten times a second.
 
 ## Less credit for a saturated relay
 
@@ -62,6 +62,6 @@ The guess was that a relay's standing queue evicts its symbols from the cache. `
 ## What remains
 
 1. Let a backhaul at its minimum window recognize random loss despite a standing queue, perhaps by a low percentile of the delay instead of its minimum. Measure it beside TCP.
-2. Profile an idle ground node.
+2. Let an idle ground node poll its catalog less often, and profile the rest of its cost.
 3. Less credit would save a saturated relay two thirds of its memory, at the same rate.
 4. Lanes send from several cores, and a network card may give each core its own transmit queue. Measure the reordering on hardware.
