@@ -26,6 +26,7 @@ I expected the port to be mechanical, since the catalog had passed a model check
 | An interrupted upload kept the space that its repetition needed | `InterruptedUploadLeavesItsSpaceToItsRepetition` | A lack of space abandons the file ID's uploads without a manifest |
 | A removal was recorded although the volume was replaced after its check | The delivery trial, 4 of 300 seeds | The store is checked afterwards too |
 | A release by a hedged call was not counted | `HangOfAllStoresCausesBackpressureInsteadOfRetransmission` | The replaced job reports it |
+| A batch's only hedge could go to a blocked store if the working one was slow, and then waited for the 5 min timeout | `test_blocked_calls_to_two_stores_do_not_delay_the_third` under load. With the ground node paused for 0.1 to 0.5 s at a time, 5 of 10 runs failed before the fix, and 0 of 20 after it | A batch gets one attempt for each store, and the selector omits a store whose writes have been blocked for 2 s. The two were measured only together |
 | A stray file with a large number in a journal exhausted a recovery's memory | The new fuzz target `store_recovery` | Such a name is ignored |
 
 One promise is weaker than in 0.3.0 (a known issue). A small file whose tenant's directory is blocked is not staged, so its source repeats it at intervals of 2 s to 15 minutes; a large one is still sent

@@ -11,6 +11,8 @@ constexpr double kFilesPerLatency = 64;
 /// A store is slow if its latency exceeds that of the fastest by both this factor and this margin.
 constexpr int kSlowLatencyFactor = 4;
 constexpr Duration kSlowLatencyMargin = 100ms;
+/// Below the 3 s after which the store scheduler hedges a batch, because the hedge must go to another store.
+constexpr Duration kBlockedWriteDuration = 2s;
 
 }  // namespace
 
@@ -18,6 +20,11 @@ std::optional<Duration> StoreSelector::Store::estimate_latency(TimePoint now) co
   const Duration running_time = start_times.empty() ? Duration() : (now - *start_times.begin()) / kSlowLatencyFactor;
   if (now < latency_end_time) return std::max(latency, running_time);
   return running_time > kSlowLatencyMargin ? std::optional(running_time) : std::nullopt;
+}
+
+bool StoreSelector::Store::is_blocked(TimePoint now) const {
+  const auto oldest_start = start_times.lower_bound(last_finish_time);
+  return oldest_start != start_times.end() && now - *oldest_start >= kBlockedWriteDuration;
 }
 
 auto StoreSelector::get_store(std::size_t store_index) -> Store& {
@@ -63,6 +70,7 @@ void StoreSelector::finish_write(std::size_t store_index, TimePoint start_time, 
   const auto sample = std::chrono::duration_cast<Duration>((now - start_time) / work);
   store.latency = now < store.latency_end_time ? (3 * store.latency + sample) / 4 : sample;
   store.latency_end_time = now + kLatencyLifetime;
+  store.last_finish_time = now;
 }
 
 std::vector<std::size_t> StoreSelector::list_candidates(const StoreIndices& excluded) {
@@ -75,6 +83,8 @@ std::vector<std::size_t> StoreSelector::list_candidates(const StoreIndices& excl
       if (is_tolerated[tolerance] && stores_[index].is_active && !excluded.contains(index)) indices.push_back(index);
     }
   }
+  const auto is_blocked = [&](std::size_t index) { return stores_[index].is_blocked(now); };
+  if (!std::ranges::all_of(indices, is_blocked)) std::erase_if(indices, is_blocked);
   std::optional<Duration> best;
   for (const std::size_t index : indices) {
     if (const auto latency = stores_[index].estimate_latency(now)) best = std::min(best.value_or(*latency), *latency);

@@ -54,10 +54,13 @@ class StoreSelector {
     bool is_usable = true;
     TimePoint penalty_end_time = TimePoint::min();
     TimePoint stall_end_time = TimePoint::min();
+    TimePoint last_finish_time = TimePoint::min();
     TimePoint latency_end_time = TimePoint::min();
     Duration latency{};  ///< A moving average, for one small write.
     std::multiset<TimePoint> start_times;
 
+    /// True if no write has finished since the start of one that has run for seconds.
+    [[nodiscard]] bool is_blocked(TimePoint now) const;
     [[nodiscard]] bool is_healthy(TimePoint now) const {
       return is_active && is_usable && std::max(penalty_end_time, stall_end_time) <= now;
     }

@@ -30,9 +30,9 @@ struct SegmentTask {
   SegmentClass segment_class = SegmentClass::SingleSegment;
   double weight = 1;  ///< Of its tenant.
   TimePoint decode_time;
-  TimePoint deadline;         ///< Orders the tasks of one tenant.
-  bool is_throttled = false;  ///< Its latest write has failed with Unavailable, and the store has passed its probe.
-  bool is_hedged = false;     ///< It has been started again beside a write that had stalled.
+  TimePoint deadline;           ///< Orders the tasks of one tenant.
+  bool is_throttled = false;    ///< Its latest write has failed with Unavailable, and the store has passed its probe.
+  std::size_t hedge_count = 0;  ///< The times that it has been started again beside a stalled write.
   Backoff retry_backoff{100ms, 3s};
   OptionalTime first_failure_time;
   int file_error_count = 0;         ///< Consecutive failures after which the store passed its probe.

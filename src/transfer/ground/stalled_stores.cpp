@@ -12,18 +12,22 @@ const FileKey* find_file(const SegmentTask& task) {
 }  // namespace
 
 void StoreScheduler::hedge_stalled_batches(TimePoint now) {
+  // A hedge can go to a store that is not yet known to be blocked too, so a task gets one attempt for each store.
+  const auto may_hedge = [&](const SegmentTask& task) {
+    return task.hedge_count + 1 < store_.get_content_store_count();
+  };
   std::vector<RunningJob> stalled_jobs;
   for (const auto& [id, running] : running_jobs_) {
     const SegmentJob& job = *running.job;
     if (job.segment_class == SegmentClass::SingleSegment && stalls_.is_stalled(std::nullopt, now - job.start_time) &&
-        std::ranges::none_of(job.tasks, &SegmentTask::is_hedged))
+        std::ranges::any_of(job.tasks, may_hedge))
       stalled_jobs.push_back(running);
   }
   // The first call continues. The catalog decides between the two as it does between two nodes.
   for (const auto& [job, queue] : stalled_jobs) {
     end_segment_job(*queue, *job, {}, now);
     for (SegmentTask task : job->tasks) {
-      task.is_hedged = true;
+      ++task.hedge_count;
       queue->add_task(std::move(task));
     }
   }

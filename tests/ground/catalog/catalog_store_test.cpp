@@ -173,6 +173,19 @@ TEST(CatalogStoreTest, AdoptionOfAnUnusedStoreInPlaceOfTheFleetsNeedsCreate) {
   require_value(make_small_file(1).deliver_file(*store));
 }
 
+TEST(StoreSelectorTest, OmitsABlockedStoreBesideASlowOne) {
+  TimePoint now;
+  StoreSelector selector(2, [&] { return now; }, /*seed=*/1);
+  std::ignore = selector.measure_write(0, 0, 1, [&]() -> Result<> {
+    std::ignore = selector.measure_write(1, 0, 1, [&]() -> Result<> { return now += 1s, Result<>(); });
+    EXPECT_EQ(selector.list_candidates({}), (std::vector<std::size_t>{0, 1}));
+    now += 2s;
+    EXPECT_EQ(selector.list_candidates({}), std::vector<std::size_t>{1});
+    EXPECT_EQ(selector.list_candidates({1}), std::vector<std::size_t>{0});
+    return {};
+  });
+}
+
 TEST(StoreSelectorTest, OmitsASlowOrHangingStoreUntilItsLatencyExpires) {
   TimePoint now;
   StoreSelector selector(3, [&] { return now; }, /*seed=*/1);
