@@ -285,7 +285,7 @@ paths:
       operationId: adoptStores
       summary: Make each wrong, restored or incomplete store of a ground node the fleet's.
       parameters:
-        - { name: index, in: query, description: Only this entry of store.locations., schema: { type: integer, minimum: 0 } }
+        - { name: index, in: query, description: Only the store with this index., schema: { type: integer, minimum: 0 } }
         - { name: create, in: query, description: Also accept an empty store., schema: { type: boolean, default: false } }
       responses:
         "200":
@@ -347,12 +347,12 @@ paths:
   /v1/fleet/policy-log:
     post:
       operationId: logPolicyDocuments
-      summary: On a ground node, order signed settings and revocations through the store, and publish them, all or none.
+      summary: On a ground node, order signed settings and revocations through the catalog, and publish them, all or none.
       requestBody: { description: A DocumentList of at most 8 MiB., content: { application/x-protobuf: {} } }
       responses:
         "200":
           description: >
-            The store has the documents, and every ground node publishes them. Without `is_published` in the JSON body, the node
+            The catalog has the documents, and every ground node publishes them. Without `is_published` in the JSON body, the node
             has an earlier version, and publishPolicyDocuments must follow. Status 409 means that another change came first.
         default: { $ref: "#/components/responses/Error" }
   /v1/fleet/plan-chunks:
@@ -432,7 +432,7 @@ paths:
         - { name: node_id, in: query, required: true, schema: { type: integer } }
       responses:
         "200":
-          description: "`time_ms` is Unix time, or 0 without a release. It covers the readable stores, and `store_error` is present if there is another."
+          description: "`time_ms` is Unix time, or 0 without a release. `store_error` is present if the catalog was not read."
         default: { $ref: "#/components/responses/Error" }
   /v1/fleet/usage:
     get:
@@ -477,7 +477,7 @@ paths:
   /v1/releases:
     get:
       operationId: listReleases
-      summary: On a ground node with a catalog, list one page of releases.
+      summary: On a ground node, list one page of releases.
       description: >
         A tenant may list its own. `crossflow releases serve` has the same route on TCP, with the header
         "Authorization: Bearer TOKEN". Each further query parameter named metadata.KEY requires that value.
@@ -774,7 +774,7 @@ components:
     Command:
       type: object
       properties:
-        is_confirmed: { type: boolean, description: "The command is durable in the delivery store, and for a cancellation so is the ledger's decision." }
+        is_confirmed: { type: boolean, description: "The command is durable in the catalog, and for a cancellation so is the ledger's decision." }
         ledger_outcome: { description: "That decision, once this ground node knows it. A product is always cancelled, although its earlier releases stay.", enum: [cancelled, released, null] }
         id: { type: string }
         node: { type: string }

@@ -11,6 +11,8 @@ struct PolicyOptions {
   std::string tenant;
   std::string domain;
   std::map<SettingField, std::optional<double>> values;
+  /// Publishes without the catalog. It is off because a concurrent change can then override this one; use it for an
+  /// urgent change during an outage (journal/bugs/bug-322-unordered-policy-change.md).
   bool may_be_unordered = false;
 };
 
@@ -67,7 +69,7 @@ void add_policy_commands(CLI::App& app, int& exit_code) {
     command->add_option("tenant", options->tenant, "The tenant")->required();
     command->add_option("--domain", options->domain, "Limit the change to the satellites of this domain");
     command->add_flag("--unordered", options->may_be_unordered,
-                      "Publish even without the delivery store, at the risk of overriding a concurrent change");
+                      "Publish even without the catalog, at the risk of overriding a concurrent change");
     add_publishing_options(*command, options->fleet);
     command->callback([options, &exit_code] { exit_code = report_result(change_policy(*options)); });
   }

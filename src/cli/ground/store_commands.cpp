@@ -186,7 +186,7 @@ void add_store_commands(CLI::App& app, int& exit_code) {
   retire->add_flag("--lost", options->is_lost, "Give up the files of a store that is gone for good");
   add_command("lost", "List the releases that a restored or lost store lacks", list_losses);
   CLI::App* const adopt = add_command("adopt", "Make a restored, incomplete or new store the fleet's", adopt_stores);
-  adopt->add_option("--index", options->index, "Only this entry of store.locations, from 0");
+  adopt->add_option("--index", options->index, "Only the store with this number in 'show'");
   adopt->add_flag("--create", options->may_create, "Also accept a new, empty store");
   add_command("skip", "State that the catalog has lost nothing, so that it need not wait for failed stores",
               skip_stores);

@@ -15,6 +15,8 @@ class ConfigurationTable;
 
 struct ApiSettings {
   std::string socket_path;
+  /// Makes the node's group operators. It is off because they then act for every tenant; turn it on if that group has
+  /// only operators (journal/degraded-nodes.md).
   bool allows_group = false;
   std::optional<std::string> metrics_address;
 };

@@ -102,6 +102,8 @@ void read_node_settings(ConfigurationTable& root, WallTime time_origin, NodeSett
     if (name == "operations") {
       settings.disabled_features |= kOperationsFeature;
     } else if (name == "encryption") {
+      // This saves the two ends 0.35 CPU s/GB. It is off because relays can then read the files; list it only while
+      // the ground nodes run version 0.3.0, which cannot decrypt (journal/end-to-end-encryption.md).
       settings.encrypts_streams = false;
     } else {
       root.reject_key("disabled_features", R"(the optional features are "operations" and "encryption")");

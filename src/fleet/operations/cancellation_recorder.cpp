@@ -4,7 +4,7 @@ namespace crossflow {
 namespace {
 
 constexpr Duration kLedgerTimeout = 5s;
-/// Limits the workers that a store can occupy by hanging.
+/// Limits the workers that the catalog can occupy by hanging.
 constexpr std::size_t kMaxCallCount = 2;
 
 }  // namespace
@@ -36,7 +36,7 @@ void CancellationRecorder::start_calls(TimePoint now) {
   for (auto entry = proposals_.begin(); entry != proposals_.end() && call_count_ < kMaxCallCount;) {
     auto& [id, proposal] = *entry++;
     if (!proposal.start_time) continue;
-    // Only the log's status shows that the store is present, and not an empty mount point.
+    // Only the log's status shows that the database is the fleet's catalog, and not an empty one.
     if (proposal.start_time <= now && !table_.get_log_status())
       proposal.start_time = now + proposal.backoff.get_delay();
     if (proposal.start_time > now) {

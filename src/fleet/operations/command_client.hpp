@@ -18,7 +18,7 @@ class CommandClient {
   CommandClient(std::string socket_path, std::unique_ptr<Credentials> signer, Duration lifetime);
 
   /// Submits the action of `command` for each satellite, all or none. Returns once the commands are confirmed or the
-  /// store has failed.
+  /// catalog has failed.
   Result<std::vector<CommandStatus>> submit_commands(std::span<const std::string> node_names,
                                                      commands::Command command);
   /// Returns the status once the command is final or `deadline` has passed. Waits through a restart of the ground node.

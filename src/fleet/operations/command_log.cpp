@@ -110,7 +110,7 @@ void CommandLog::accept_entry(std::uint64_t index, const std::string& text, LogU
   std::optional<operations::LogEntry> entry = decode_entry(text);
   if (!entry)
     return update.errors.push_back(
-        {ErrorCode::Corrupt, fmt::format("skipped the damaged record {} of the store", get_key(index))});
+        {ErrorCode::Corrupt, fmt::format("skipped the damaged record {} of the catalog", get_key(index))});
   if (entry->is_snapshot()) {
     snapshot_index_ = index;
     obsolete_indices_.reset();

@@ -20,7 +20,7 @@ struct LogUpdate {
 ///
 /// Entries are numbered, and appended by an exclusive create. A snapshot makes all earlier entries obsolete, and those
 /// are removed in ascending order. So if the last entry that a reader knew is still unchanged after a read, nothing
-/// that follows it has been removed, and the store has not been restored.
+/// that follows it has been removed, and the catalog has not been restored.
 class CommandLog {
  public:
   /// The suffix of `directory` is the format version.

@@ -99,8 +99,8 @@ void CommandQueue::add_records(std::vector<CommandRecord> records, SubmitCallbac
     const auto is_kept = [this](std::uint64_t id) { return table_.find_record(id) != nullptr; };
     if (logged || std::ranges::all_of(ids, is_kept)) return cancellations_.wait_for_commands(ids, respond);
     finish(make_error(ErrorCode::Unavailable,
-                      "the command cannot be ordered, so it runs only if the store has recorded it after all, which "
-                      "'crossflow fleet commands' shows once the store is back: {}",
+                      "the command cannot be ordered, so it runs only if the catalog has recorded it after all, which "
+                      "'crossflow fleet commands' shows once the catalog is back: {}",
                       logged.error().message));
   });
 }
@@ -245,7 +245,7 @@ void CommandQueue::update_targets(const FleetSnapshot& snapshot) {
     target.set_name(node.name);
     target.set_node_id(node.summary->id());
     target.set_journal_id(node.summary->journal_id());
-    // This keeps the numbers rising if the store is restored. A faulty report must not exhaust them.
+    // This keeps the numbers rising if the catalog is restored. A faulty report must not exhaust them.
     target.set_sequence(std::min(node.summary->command_sequence(), kMaxDocumentVersion / 2));
     table_.merge_target(target, /*is_current=*/snapshot.time < node.stale_time);
   }
@@ -523,7 +523,7 @@ bool CommandQueue::serve_destination(const std::string& node_name, TimePoint now
     if (is_expired && is_cancellation(body)) continue;
     const CommandResource resource = get_resource(body);
     // Logs may explain why an earlier command waits, and an adoption may end that wait. A discard must not wait for the
-    // store.
+    // catalog.
     const bool is_independent =
         body.has_fetch_logs() || is_spool_adoption(body) || (resource == 0 && !table_.get_log_status());
     const bool is_blocked = has_waiting_command || (has_stalled_cancellation && uses_spool(body)) ||

@@ -16,7 +16,7 @@ class CommandQueue final : public OperationsEndpoint {
   CommandQueue(OperationsEnvironment environment, StoreAccess access_store, CancellationRecorder::CancelFunction cancel,
                const WallClock& wall_clock);
 
-  /// Accepts all of `records` or none. `callback` receives them once they are confirmed, or once the store has proved
+  /// Accepts all of `records` or none. `callback` receives them once they are confirmed, or once the catalog has proved
   /// unavailable; this node then sends them all the same, unless their effect depends on their order. A known command
   /// or idempotency key yields the existing record.
   void submit_commands(std::vector<CommandRecord> records, SubmitCallback callback, TimePoint now);

@@ -252,7 +252,7 @@ void CommandTable::apply_exchange(Exchange& exchange) {
     record.state = CommandState::Failed;
     record.finished_time = wall_time_;
     record.outcome =
-        to_outcome(make_error(ErrorCode::NotFound, "the delivery store no longer has the command, which may have run"));
+        to_outcome(make_error(ErrorCode::NotFound, "the catalog no longer has the command, which may have run"));
     merge_record(std::move(record));
   }
   if (exchange.update.has_appended) local_records_.clear();
@@ -260,7 +260,7 @@ void CommandTable::apply_exchange(Exchange& exchange) {
 
 void CommandTable::set_log_status(const Result<>& status) {
   log_status_ = status.map_error([](const Error& error) {
-    return Error{ErrorCode::Unavailable, "the command log in the delivery store is unavailable: " + error.message};
+    return Error{ErrorCode::Unavailable, "the command log in the catalog is unavailable: " + error.message};
   });
   for (const Callback& callback : std::exchange(served_callbacks_, {})) callback(log_status_);
 }

@@ -10,7 +10,7 @@
 
 namespace crossflow {
 
-/// Runs on the node's thread. A change applies at once, and is appended to the log as soon as the store allows.
+/// Runs on the node's thread. A change applies at once, and is appended to the log as soon as the catalog allows.
 class CommandTable {
  public:
   using Callback = std::function<void(Result<>)>;
@@ -21,7 +21,7 @@ class CommandTable {
   CommandTable(OperationsEnvironment environment, StoreAccess access_store, Listener listener);
 
   /// `callback` succeeds once the table has all that the log had at this call, and the log has the table's changes. It
-  /// fails within a few seconds if the store does not answer.
+  /// fails within a few seconds if the catalog does not answer.
   void synchronize_log(Callback callback);
   /// Returns the result of the latest synchronization.
   [[nodiscard]] const Result<>& get_log_status() const { return log_status_; }
@@ -45,7 +45,7 @@ class CommandTable {
 
   /// Any thread may use the result.
   [[nodiscard]] const UploadStore& get_uploads() const { return uploads_; }
-  /// Runs `work` after the earlier work on the uploads, so a store that hangs occupies one worker.
+  /// Runs `work` after the earlier work on the uploads, so a catalog that hangs occupies one worker.
   void submit_upload_work(std::function<Result<>()> work, std::function<void(Result<>, TimePoint)> completion);
 
   void poll(TimePoint now, WallTime wall_time);

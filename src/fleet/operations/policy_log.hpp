@@ -1,4 +1,4 @@
-// Orders the policy changes of all ground nodes through the delivery store.
+// Orders the policy changes of all ground nodes through the catalog.
 #pragma once
 
 #include "fleet/documents/policy_replica.hpp"

@@ -110,7 +110,7 @@ Result<> UploadStore::fetch_contents(const commands::Command& upload, std::uint6
   }));
   const commands::UploadFile& file = upload.upload_file();
   if (as_string_view(digest) == file.sha256()) return read_contents(file, file.size() - 1, 1).map([](const Bytes&) {});
-  return make_error(ErrorCode::Corrupt, "the delivery store has lost or damaged the upload's contents");
+  return make_error(ErrorCode::Corrupt, "the catalog has lost or damaged the upload's contents");
 }
 
 Result<Bytes> UploadStore::read_contents(const commands::UploadFile& upload, std::uint64_t offset,

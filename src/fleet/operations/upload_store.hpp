@@ -1,4 +1,4 @@
-// The contents of uploads. They are durable in the delivery store, and each ground node serves them from a local copy.
+// The contents of uploads. They are durable in the catalog, and each ground node serves them from a local copy.
 #pragma once
 
 #include <map>
@@ -11,7 +11,7 @@
 
 namespace crossflow {
 
-/// The local copy is named by the hash. The one in the store also depends on the nonce, which the commands of one
+/// The local copy is named by the hash. The one in the catalog also depends on the nonce, which the commands of one
 /// submission share, so the end of one upload never removes what another ground node is submitting.
 std::array<std::string, 2> get_contents_names(const commands::Command& upload);
 
@@ -23,9 +23,9 @@ class UploadStore {
   /// Makes a local copy of `contents`, whose name is known only at their end. `nonce` must differ between concurrent
   /// calls. The copy cannot be removed before its publish_contents(), or the second list_contents().
   Result<Digest> add_contents(ContentReader& contents, std::uint64_t nonce) const;
-  /// Copies the contents of each unfinished upload to the store. Fails with NotFound without a local copy.
+  /// Copies the contents of each unfinished upload to the catalog. Fails with NotFound without a local copy.
   Result<> publish_contents(std::span<const CommandRecord> records) const;
-  /// Makes a local copy from the store. Fails with Corrupt if the store has lost or damaged the contents.
+  /// Makes a local copy from the catalog. Fails with Corrupt if the catalog has lost or damaged the contents.
   Result<> fetch_contents(const commands::Command& upload, std::uint64_t nonce) const;
   /// Fails with NotFound without a local copy.
   [[nodiscard]] Result<Bytes> read_contents(const commands::UploadFile& upload, std::uint64_t offset,

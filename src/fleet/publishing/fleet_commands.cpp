@@ -33,7 +33,7 @@ WallTime get_fleet_time(const Json& report) {
   return std::max<WallTime>(WallTime::clock::now(), get_node_time(report));
 }
 
-/// Returns the epoch if the ground node `id` has released no file into a readable store. Warns about any other store.
+/// Returns the epoch if the ground node `id` has released no file, or with a warning if the query fails.
 WallTime fetch_latest_release_time(HttpClient& client, NodeId id) {
   const Result<Json> response =
       client.send_get(fmt::format("/v1/fleet/latest-release?node_id={}", id)).and_then(parse_json_object);
@@ -75,7 +75,7 @@ Result<> post_documents(HttpClient& client, const char* path, std::span<const By
   return {};
 }
 
-/// What to do with a change that the delivery store has not ordered.
+/// What to do with a change that the catalog has not ordered.
 enum class UnorderedPublication : std::uint8_t { Never, WithoutStore, AlsoAfterConflict };
 
 Result<> post_policy_documents(HttpClient& client, std::span<const Bytes> documents, UnorderedPublication unordered) {
@@ -95,13 +95,13 @@ Result<> post_policy_documents(HttpClient& client, std::span<const Bytes> docume
   }
   if (unordered == UnorderedPublication::Never) {
     return make_error(error.code,
-                      "the change is not confirmed, and applies only if the delivery store has recorded it; repeat it "
+                      "the change is not confirmed, and applies only if the catalog has recorded it; repeat it "
                       "later, or add --unordered: {}",
                       error.message);
   }
   RETURN_IF_ERROR(post_documents(client, kPolicyDocumentsPath, documents));
   fmt::print(stderr,
-             "crossflow: warning: a change through another node can override this one, because the delivery store has "
+             "crossflow: warning: a change through another node can override this one, because the catalog has "
              "not ordered it: {}\n",
              has_log ? error.message : "the node has no policy log");
   return {};
@@ -271,7 +271,7 @@ Result<> publish_revocations(const FleetOptions& options, std::span<const std::s
   HttpClient client(options.socket_path, kTimeout);
   ASSIGN_OR_RETURN(const Json report, fetch_report(client));
   const std::optional<NodeId> plan_signer_id = find_plan_signer(client, *signer);
-  // After a conflict, the node has the settings that it lacked. Neither the store nor further changes by the revoked
+  // After a conflict, the node has the settings that it lacked. Neither the catalog nor further changes by the revoked
   // key may prevent a revocation.
   using enum UnorderedPublication;
   Result<std::vector<PublishedSetting>> affected;

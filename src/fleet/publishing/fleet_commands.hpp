@@ -18,7 +18,7 @@ struct FleetOptions {
 
 // Each prints its result to standard output.
 
-/// Unless `may_be_unordered`, this needs a ground node whose delivery store orders the change.
+/// Unless `may_be_unordered`, this needs a ground node whose catalog orders the change.
 Result<> publish_settings(const FleetOptions& options, std::span<const TenantSetting> settings, bool may_be_unordered);
 /// `subjects` are names or IDs of issued certificates. The settings of a revoked operator are signed again.
 Result<> publish_revocations(const FleetOptions& options, std::span<const std::string> subjects);

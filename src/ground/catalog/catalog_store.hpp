@@ -1,4 +1,4 @@
-// The delivery store of a fleet with a catalog. To its callers it is one store, because each call chooses among the
+// A fleet's delivery stores and their catalog. To callers they are one store, because each call chooses among the
 // locations itself (docs/durability.md).
 #pragma once
 

@@ -15,8 +15,7 @@ class StoreCaller {
   template <typename Call>
   std::invoke_result_t<Call> run_call(Call call) {
     if (token_.use_count() > kMaxOverdueCallCount)
-      return make_error(ErrorCode::Unavailable, "the delivery store has not answered {} earlier calls",
-                        kMaxOverdueCallCount);
+      return make_error(ErrorCode::Unavailable, "the catalog has not answered {} earlier calls", kMaxOverdueCallCount);
     struct SharedCall {
       std::packaged_task<std::invoke_result_t<Call>()> task;
       std::shared_ptr<int> token;
@@ -33,7 +32,7 @@ class StoreCaller {
     });
     if (future.wait_for(kTimeout) == std::future_status::ready) return future.get();
     job->token = token_;
-    return make_error(ErrorCode::Unavailable, "the delivery store has not answered for {} s", kTimeout / 1s);
+    return make_error(ErrorCode::Unavailable, "the catalog has not answered for {} s", kTimeout / 1s);
   }
 
  private:

@@ -1,4 +1,4 @@
-// Keeps a ground node's latest reports in the delivery store, so that its replacement still lists the silent nodes.
+// Keeps a ground node's latest reports in the catalog, so that its replacement still lists the silent nodes.
 #pragma once
 
 #include "fleet/operations/command_log.hpp"
