@@ -55,3 +55,10 @@ an old kernel.
 
 Two assumptions were not checked against a primary source: that S3's reads and lists are strongly consistent, and that
 Linux marks pages clean after a failed writeback. The code is also correct if the second is false.
+
+## Behavior in detail
+
+These rules hold in 0.4.0. The manual has only their summary.
+
+**Replies without a request ID.** A reply
+without a request ID needs a further list request, unless it answers a write with the content's MD5 as its ETag.

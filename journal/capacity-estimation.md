@@ -59,3 +59,11 @@ now tests whether sending less removes the loss (`OverflowLimiter`). In `Shallow
 and reaches over 0.95. At 35% random loss, the failed trials cost under 3%.
 
 That limiter failed on shared bottlenecks, and [congestion control](congestion-control.md) has replaced it.
+
+## Behavior in detail
+
+These rules hold in 0.4.0. The manual has only their summary.
+
+**Probes of the rate.** A satellite or a station begins a session with eight control packets that hold only padding,
+so no round counts on the planned rate of a degraded terminal. While its estimate is below the plan and its data gives no measurement, a sender
+repeats that with three packets: every 2 s, within a tenth of the link, and not in standby.

@@ -55,3 +55,12 @@ no fix. Each was checked against the code, and has one of these verdicts:
 | A watch skips hidden files | Remains | A hidden file in a finished directory can be the temporary file of an interrupted producer such as `rsync`. One with its own marker cannot, and a watch could send it, but `ignore` would then no longer exclude a name for certain. It is reported and never removed, and `ignore` can be changed | `test_every_omitted_entry_of_a_product_is_reported` |
 | Empty directories are not sent | Remains | A release is a file. No bytes are lost, the directory stays, and it is reported. `send --exec -- tar c` keeps a tree's structure | `test_send_warns_of_empty_directories_and_open_files` |
 | Log lines are dropped, with a count | Unavoidable | With a blocked reader, a node can only drop lines, grow without bound or stop | `test_blocked_log_stops_neither_transfers_nor_the_exit` |
+
+## Behavior in detail
+
+These rules hold in 0.4.0. The manual has only their summary.
+
+**Repeated file IDs.** A client may delete its copy after any successful submission, so the satellite never answers from its history alone. Other contents,
+another name or other metadata are a conflict. The same file succeeds once the spooled copy has been read back. If that is damaged,
+the transfer becomes `failed`, and the next submission, which `send` makes by itself, replaces it. The volume needs space for both copies.
+An acknowledged file is spooled again, and the ground's ledger decides whether it must be sent.

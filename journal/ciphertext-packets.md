@@ -90,7 +90,7 @@ In the fleet, a handoff has 18 symbols, a send 24 and a wake-up 52. Five sixths 
 
 ## Review
 
-A second engineer read the code, and found no fault in these properties:
+A review of the code found no fault in these properties:
 
 - Both packet types draw from one counter, and bit 63 separates their nonces. A received number that expands below zero also has that bit, but selects no key.
 - A handoff is one batch, and neither a receiver nor an open-loop sender merges a marked batch with an unmarked one. No mixture therefore combines both kinds.

@@ -43,3 +43,40 @@ ignores them as unknown fields.
 
 A second log with the same code orders the policy changes. Each entry is the whole policy, so only the last one is kept. A claim for
 each replaced value was rejected: it is not atomic for a command that sets several fields, and it could never be collected.
+
+## Behavior in detail
+
+These rules hold in 0.4.0. The manual has only their summary.
+
+**Rules of commands.**
+
+- **Order.** The log gives each command a sequence number, which the operator signs, so an older command never overrides a newer
+  one. Later commands do not wait for the end of a `send`, `upload` or recovery copy, except [a deletion of what is being copied](../docs/recovery.md#a-transfer-is-conflict-or-failed).
+  `logs` and `adopt-spool` wait for nothing, and a cancellation that the satellite defers delays only the commands that use the spool.
+  A deletion that waits for a copy delays none.
+- **Once.** A satellite records each command in a journal before it starts, and answers a repetition with the recorded result. None
+  runs again after the loss of a disk, and no relay can replay one after a restore. If a restore of the satellite removes the record of a command
+  whose reply was also lost, the command runs again, but an upload that the sending ground node has seen start fails with exit code 6. If a crash interrupts a `priority`, `pause` or `resume`
+  and the transfer changes afterwards, that change stays, and the command fails with exit code 6.
+- **Directories.** `send` starts a product only if it can open every file, and then continues after an error. After a restart, or if you repeat it with
+  its `--file-id`, it completes the product with the files of the first attempt, which the state directory lists, and names the others as omitted.
+- **Restores.** A restored or rebuilt catalog [regains its commands](../docs/catalog.md#back-up-and-restore) from the stores.
+- **Withdrawal.** `fleet withdraw` and expiry stop the sending, but cannot recall a copy that has left. If that copy runs, the
+  state becomes `succeeded`. A `cancel` or `discard` cannot be withdrawn. A ground node whose clock is over a minute ahead of most
+  stations and ground nodes uses their time for the expiry. If no other clock confirms an expiry, the command is not sent, but stays
+  `waiting` until that ground node has known it for its whole lifetime.
+- **Cancellation.** A `cancel` or `discard` is confirmed only once the ledger has it. The file ID is then never released, even if the
+  command fails or expires, unless the command reports that it already was. With `--product`, no further file of that product ID is released.
+  It is confirmed only once each file of the product that is already committed has been published or cancelled.
+- **While the catalog is down or full,** commands cannot be ordered. `set`, `upload`, `priority`, `pause`, `resume` and `rotate-key` are
+  therefore refused with the exit code 4, and the others are sent unconfirmed. If the catalog fails during the submission, the exit code is 4 too, and
+  `fleet commands` later shows whether it has recorded the command. Confirmed commands that can be withdrawn wait for the catalog.
+
+**Deletions that depend on a copy.** You can queue the `fleet` commands of steps 2 and 3 together. A `fleet cancel`, `discard` or `remove-unidentified` waits for the latest `resend`, `export` or
+`send-unidentified` of the same content. Unless that succeeds, the deletion fails with exit code 6, and you must issue it again to delete the content
+without a copy. A deletion of such content also fails if you issue it through a ground node that is older than 0.3.0. So does one that you issue while the catalog is down, unless the conflict is only that the ground has cancelled the file.
+If no upgraded ground node sends the deletion within about 5 s of an older one, it fails too.
+The ledger cancels the file ID in every case, so step 1 is no longer possible.
+
+Name the file in step 3, because a resent copy belongs to its source's product, unless the ground had cancelled the source. A deletion with `--product` depends on all
+such commands of the tenant on that satellite, whatever their age. If one of them has failed or put its copy into the product, the deletion fails once, and you can make another copy.

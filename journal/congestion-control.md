@@ -134,3 +134,21 @@ Separate windows lose where the bottleneck is shared: in `SharedBottleneckTest`,
 
 **None of this is kept.** Commit ba2b2f2 has the longer samples and a setting for separate windows, and [did worse on 144 machines](many-machines.md#with-the-real-queues-visible).
 The longer samples also failed `LinkCapacityTest.FollowsARateThatFallsAndRecovers`.
+
+## Behavior in detail
+
+These rules hold in 0.4.0. The manual has only their summary.
+
+**Overflow and the channel's loss.** Arrival gaps do not reveal a policer, or a queue that other traffic shares. Such a bottleneck shows only as loss. Each sender
+therefore keeps an upper bound on its channel's own loss, which starts at 10%, or at 0 on a backhaul. If the first 64 losses
+are random and occur without a queue, it starts at 33%, or at 10% on a backhaul. A laser link's bound starts again after each outage.
+
+- Loss that significantly exceeds the bound is *overflow*. A fade counts as one observation, however many packets it takes.
+- An overflow lowers the rate to 85% of what arrived. The rate then grows along a cubic curve, as in TCP CUBIC.
+While a laser link then keeps packets in a queue of over 0.5 ms, its rate falls further, by up to half.
+- If lowering the rate does not reduce the loss, the loss is the channel's, and the bound rises. That takes a few round trips
+for random loss. With more than 10% loss in fades it takes at least 6 s, because other nodes need time to slow down too.
+- A policer below eight packets a round trip shows as over 50% loss. The link then sends 1.15 times what arrives, and twice that every fourth second, unless that lowers the delivery too.
+- A station's links to all ground nodes share one limit, except one that loses eight times as much as another, or alone has loss. While they have over half of their bottleneck, a long queue
+that they all see for 100 ms is an overflow too, which leaves room for TCP.
+- A backhaul stops sending while its feedback lags by 100 ms in the receiver, or in a queue that the other backhauls lack. If that lasts, a window holds the lag near 50 ms.

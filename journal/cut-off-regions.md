@@ -93,3 +93,10 @@ hops another 0.4 s. On nine tuning runs of the last candidate, the ratio was 0.6
 
 On a lightly loaded mesh with an isolated domain, a window can contain nothing but the first second of one file, whose share is
 all four crosslinks: 12.5 of 23.6 MB arrived. Rounds of 100 ms did not help (0.58 to 0.81 against 0.61 to 0.82).
+
+## Behavior in detail
+
+These rules hold in 0.4.0. The manual has only their summary.
+
+**Usage of separate groups.** A narrow uplink carries fewer of these replies, which
+stay valid for longer. Each minimum rate is exchanged in the same way. A group whose links cannot carry its part states what it carries, and leaves the rest to the others.

@@ -89,6 +89,13 @@ The time table now has the loss into the ground nodes and their sockets' drops, 
 A small file's median of 0.24 s from its last byte to its receipt is the same in the first two seconds as later, so opening the stores' sessions ahead would gain nothing. The minimum is 0.06 s. The rest is probably TCP to the stores
 through the same tunnels. Nothing was changed.
 
+## Behavior in detail
+
+These rules hold in 0.4.0. The manual has only their summary.
+
+**Bypasses.** A station bypasses a node whose data waits for seconds, unless it
+waits for a store that is as slow for the others. It bypasses few nodes at a time, and a node that a quarter of the stations bypass owns nothing for a while.
+
 ## What remains
 
 1. Read the sockets' drops of the next real run. If they are few, prefer the stores with the lowest latency for small files in `StoreSelector::choose_store`, and measure that on real machines.

@@ -28,3 +28,12 @@ The real-process tests passed, but the first 1,000 seeds of the delivery trial h
 - A queued file expired before the cursor had passed it, and then failed for good (85 of 5,000).
 - Retention skipped a queued file, the clock stepped back, and the retry saw no due task (39 of 5,000). The entry now names the task.
 - The backend remembered a directory that it had created in the wrong store (2 of 5,000).
+
+## Behavior in detail
+
+These rules hold in 0.4.0. The manual has only their summary.
+
+**Pauses of a webhook.** All events pause for `Retry-After`
+(up to an hour), for 5 s after 429, 502 or 504, for an hour after 410, and for up to a minute if two different events in a row get no
+answer. An event that has started a pause is repeated after those that the pause held back. A run without `--follow` waits 30 s at most
+for pauses.

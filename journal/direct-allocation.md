@@ -119,3 +119,25 @@ It stays the default because neither mode keeps the promise, and the prices fail
 fleets, and with an efficiency of 0.19 on a backlog of small files. The next attempt should remove the wait for the first grant, which
 the prices never had: a new flow read its rate from its satellite's price. A round could publish that level for each satellite.
 The figures of the last release are in `git show 1402ec3:docs/performance.md`.
+
+## Behavior in detail
+
+These rules hold in 0.4.0. The manual has only their summary.
+
+**Rare events.**
+
+| Event | Effect |
+| --- | --- |
+| A relay is left with a queue of over 5 s | That data takes only spare capacity and 5% of the relay's rate, so the grants continue |
+| A link returns a satellite's own data to a queue of over 1 s | That data is its tenants' demand again |
+| Links fade repeatedly | Rounds supply each downlink over several paths, and keep a longer queue in front of it |
+| A domain is more than about a round away | The others use its newest summary and do not wait |
+| Groups merge | The coordinators at the new link publish complete summaries. While the period is at its minimum, the first report or summary from the other group starts a round early |
+| A merge brings a second coordinator to an idle one | The idle one is probed, and must announce itself within two rounds |
+| A node restarts, or two have the same key | Each process is a new member, because its ID includes a random number |
+| A message is malformed | It is counted and ignored |
+
+**The limits of the accounts.** Promise 4 is a lower bound in every minute, including one in which a tenant repays. A debt is therefore limited to 2 s of the share, and it
+slows the tenant without stopping it. An express burst is repaid from 15% of the share. A credit that all backlogged tenants have in common is void, because nobody could repay it.
+A narrow cut cannot repay a whole fleet's errors, so its flows have a **floor**: 0.9 of their share, times the part of the fleet's capacity that
+lies outside the cut. A credit of over 1 s also advances a tenant's deadlines by up to 1.5 s, so its data overtakes the queues.

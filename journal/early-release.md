@@ -14,7 +14,7 @@ A design study measured a lean prototype relay on one core of a Xeon guest, in C
 | --- | --- | --- |
 | Keep the whole handoff | 0.73 | The state before |
 | Mix while the symbols are cached; keep only those mixtures | 0.66; 0.69 | No gain when paired. The second left 0.25% of the generations incomplete |
-| Resend instead of recoding | 0.65 | Loses proactive repair, and the brief asks for recoding |
+| Resend instead of recoding | 0.65 | Loses proactive repair, and the requirements ask for recoding |
 | Cauchy coefficients: any d mixtures replace any d losses, so a deficit becomes a new handoff | 0.60, and half the buffers | Not built. See below |
 | **The peer names the missing rows once. The sender frees the others, and mixes only those** | | Chosen |
 
@@ -56,7 +56,7 @@ and the new one repairs later, from memory and in more rounds. The gain is 5% of
 
 ## Review
 
-A second engineer compared a simulated link with and without the feature in 288 settings: three MTUs, return directions up to 3,000 times slower, 2 to 25% loss with and without fades,
+A review compared a simulated link with and without the feature in 288 settings: three MTUs, return directions up to 3,000 times slower, 2 to 25% loss with and without fades,
 and windows of 0.7 to 20 rounds. That found two losses of rate, which now have tests in `EarlyReleaseTest`.
 
 | Setting, at 25% loss | Efficiency without the feature | With it | Cause |
@@ -76,6 +76,13 @@ No wrong symbol was found. 400 random links with late, duplicated and corrupt pa
 Idle for 60 s, a chain of four nodes took 100, 104 and 102 ms of CPU time, and with a541ae8 103, 104 and 101. Each process has about 4 MB more resident memory, which I did not trace.
 
 `-mpopcnt` applied to only some targets, so Clang rejected the shared precompiled header, and the fuzzer did not build. It now applies to all.
+
+## Behavior in detail
+
+These rules hold in 0.4.0. The manual has only their summary.
+
+**Naming the missing rows.** Unless the return direction is over 500 times
+slower, or less with small symbols, it also names the missing rows once. The sender then frees the others, and mixes only those.
 
 ## What remains
 

@@ -89,3 +89,13 @@ It now opens the store on first use.
 
 Seconds are independent once the demands are known, so they are scored in parallel. With nothing decoded, so that every
 flow stays backlogged, scoring takes 1.3 CPU s for 600 satellites and 150 s, and 25 CPU s for 6,000 satellites and 70 s.
+
+## Behavior in detail
+
+These rules hold in 0.4.0. The manual has only their summary.
+
+**Your own files in the checker.** The checker's account includes your files. It does not check submissions while your changed
+quotas apply, or refusals during your upload of undeclared size.
+
+**Refusals in the checker.** A refusal violates promise 5 if, by the checker's own account, there was space and no file of higher priority waited.
+So does an acceptance beyond the [limits](../docs/durability.md#admission), counting only files that the spool has certainly held.

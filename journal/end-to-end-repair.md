@@ -133,3 +133,10 @@ The first guess was (0, 2, 2), and a test asserted its consequence: more than tw
 best setting above moves symbols from redundancy to repair, and fails that assertion. So that no test is loosened, the
 baseline uses **(-0.5, 1, 0.5)**, which costs it 1 to 2 points of efficiency
 ([promise-check.md](promise-check.md#changes-to-fault-tests)). Allow for that in a comparison with it.
+
+## Behavior in detail
+
+These rules hold in 0.4.0. The manual has only their summary.
+
+**An idle tenant.** A tenant with nothing left to send
+waits only until a symbol that was due 5 s later has arrived.

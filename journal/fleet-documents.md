@@ -89,3 +89,10 @@ change or delete it. On 600 random ION and HDTN plans, the output and the messag
 A wrong guess: streaming alone was expected to remove the excess CPU, but the merge and the table lookups, which miss the
 cache, then took 45% of it. The ratio of the medians is now 10.2. The load changes one figure by up to 70%, so these runs
 cannot exclude a small excess over linear growth.
+
+## Behavior in detail
+
+These rules hold in 0.4.0. The manual has only their summary.
+
+**Contacts after a reload that needs a restart.** Until that restart, each running port takes the contacts of the
+port with its `peer`, and keeps its own if the file has none. The fault then names `contacts` too.

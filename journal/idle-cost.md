@@ -47,3 +47,11 @@ two a second for four neighbors, instead of eight.
 
 Three alternating runs on a second guest with 8 Zen 5 vCPUs: 1.36, 1.33 and 1.31 cores before, and 0.49, 0.45 and 0.50 after.
 On the 32 vCPUs of the target, `headline_figures.py --cases idle` gave **0.28** in one run.
+
+## Behavior in detail
+
+These rules hold in 0.4.0. The manual has only their summary.
+
+**Keepalives.** An idle link sends two keepalives a second, and finds a failure within 1.5 s. A node enters *standby* after 30 s without data, unless rounds
+are running. It then sends a keepalive every 2 s, and takes up to 4.5 s. Data ends standby at once, and a neighbor's standby delays no detection.
+A satellite's only link, if it is a downlink, stays overdue for 8 s, because its data has no other path. The event `link_down` marks the end of the session.

@@ -1,6 +1,6 @@
 # Review of the keys and the stream cipher
 
-A second engineer read the code of [the end-to-end encryption](end-to-end-encryption.md), and tried faults on real processes.
+This review read the code of [the end-to-end encryption](end-to-end-encryption.md), and tried faults on real processes.
 
 ## The cipher
 

@@ -73,3 +73,10 @@ The 0.798 on one downlink was first blamed on the fades, because the ideal avera
 that never stops reached 0.831 in the same window, and the product had used 79% of the link's time. Stopping serves to move data
 to another path, and a satellite with one session has none. Such a downlink now sends through any fade of up to 8 s. The run has an
 efficiency of 0.972, up from 0.960, and a worst window of 0.832. The torus has crosslinks, so this does not help it.
+
+## Behavior in detail
+
+These rules hold in 0.4.0. The manual has only their summary.
+
+**A black hole on an uplink.** An uplink raises the fault once a message fragment has been lost 32 times in a row,
+and then repeats it twice a second.

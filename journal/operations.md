@@ -78,3 +78,10 @@ first test still saw 83 to 167 kB after a power loss, because a neighbor's chunk
 
 Dormant spare ports would have touched only the daemon, but they limit the additions between restarts and appear in every report.
 Each part with per-port state has an `add_port()` instead. Satellites have none, because their terminals are hardware.
+
+## Behavior in detail
+
+These rules hold in 0.4.0. The manual has only their summary.
+
+**Reports after a restart.** A ground node that has lost its state directory
+reads the summaries of its last reports from the catalog. If its clock is behind its stored reports, they are `STALE`, and their ages are lower bounds.

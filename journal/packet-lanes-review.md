@@ -1,6 +1,6 @@
 # Review of runs and lanes
 
-An engineer who did not write [runs, lanes](packet-lanes.md) and [the step coalescer](step-coalescing.md) read them, and ran them under faults. No race, early free, repeated nonce, accepted replay or exposed plaintext was found.
+This review read the code of [runs, lanes](packet-lanes.md) and [the step coalescer](step-coalescing.md), and ran them under faults. No race, early free, repeated nonce, accepted replay or exposed plaintext was found.
 
 ## Why the invariants hold
 

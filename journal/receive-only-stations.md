@@ -32,3 +32,17 @@ one. At 8 Mbit/s, a workload of 0.85 of a pass left 528 packets for the next con
 | None | 0.881 |
 | None, for data from a neighbor | 0.862 |
 | A return path from 20 s to 40 s only | 0.881 |
+
+## Behavior in detail
+
+These rules hold in 0.4.0. The manual has only their summary.
+
+**Replays of key offers.** A station accepts an offer only near its own time, and only once. It refuses every offer that its previous process could have
+accepted, so it receives nothing for 2 to 3 s after a start. Only a clock that steps back across a restart can admit a replay, and
+replayed data is a duplicate that the ground discards. A station remembers the offers of 18 hours of passes, so both clocks may step back that far.
+
+An offer replaces a two-way session whose feedback is overdue. It replaces another only if it comes from that session's satellite, is dated over 2 s
+after the session's start, and the satellite has sent only open loop for 2 s.
+
+**The return path.** The satellite sends a *tunnel request* toward the nearest uplink, and a ground node that both stations share passes it to the receive-only
+station. That station's encrypted datagrams retrace the request's route, at up to 128 kbit/s.

@@ -93,3 +93,20 @@ until the answer was rejected, because a satellite without a path would hide a r
 **A start with 100,000 open files** of 1 kB took 1.3 s on a RAM disk, and the node's peak memory was 171 MiB, including two full
 `status` listings (`node_targets.py --cases queue --file-count 100000`). That does not justify a lazy start or shared records. A start from
 a cold disk was not measured; files of 32 KiB would make it read 3.3 GB.
+
+## Behavior in detail
+
+These rules hold in 0.4.0. The manual has only their summary.
+
+**The order of writes.**
+
+| Operation | Order of writes | Reason |
+| --- | --- | --- |
+| Accept a small file | Append its entry to a pack, rename the pack after its new size, and sync both | Concurrent files share these syncs. A backup's older pack has another name, so it overwrites nothing |
+| Accept a large file | Sync the content, its pack and the directory, then remove `.partial` | A `.partial` file without an entry was never accepted |
+| After either | Sync a *commit marker* in the pack, the content file's name, and then the index record | A bad entry before a marker was once complete, so it is damage. An incomplete one after the last marker is an interrupted write |
+| Change a status | Sync the entry, then the index | The change survives the loss of the index |
+| Record a receipt | Sync the index or an `outcome-*` file, then delete the content | If the index is lost in between, the satellite only asks the ground again |
+
+**A spool of 0.1.0.** The first start converts a spool of version 0.1.0, and a crash only repeats that. If space is short, the node refuses new files until it has finished.
+Meanwhile it sends files from the old format, so it needs no free block to drain.

@@ -134,6 +134,20 @@ copy into libcurl is avoidable, and it takes 2.5% of the node's time. With four 
 S3 sockets 11% and the receiving thread 57%. Nothing was changed. The 8.7 s/GB of the full-size run is therefore not a matter of passes. One suspect is the ledger's
 table of 32 × 32 history heads: copying and checking it took about a fifth of the whole simulation's time.
 
+## Behavior in detail
+
+These rules hold in 0.4.0. The manual has only their summary.
+
+**Waiting segments.**
+
+| Waiting segments | Response |
+| --- | --- |
+| Over 128 MiB | They move to scratch space, up to [`store_queue_bytes`](../docs/configuration.md). Sources send them again only if the node restarts |
+| A write takes 3 s while the node's others do not | New files of all nodes avoid that store for 30 s. A small file is written to another store. A large one moves, at most twice, once it has waited as long as sending its stored part again would take |
+| A segment waits for 10 s | The node raises the fault `slow store N` |
+| The space is nearly full | Sources hold that store's files of the tenants with the longest queues. A 0.3.0 satellite may send some segments twice |
+| Over 256 MiB stay in memory, because the scratch disk or all stores are too slow | The node withholds credit, and its stations offer less capacity. With one store, this is the default |
+
 ## What remains
 
 1. Confirm the higher target and the moves at full size, and export each store's write latency and window as metrics, which the diagnosis above lacked. A small file takes a median of 0.3 to 0.4 s from its last byte to its receipt there.

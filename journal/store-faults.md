@@ -136,3 +136,24 @@ release followed the last segment by 41.2 s, because each 256 MiB step waited fo
 
 NFS caches attributes, so a client could see another host's fraction after that host had released its lock. `statx` with
 `AT_STATX_FORCE_SYNC` replaces `fstat` for that reason. It has not been tested on NFS.
+
+## Behavior in detail
+
+These rules hold in 0.4.0. The manual has only their summary.
+
+**Free space.** A directory store allocates all of a file's blocks when its first segment arrives, so a file that has started can always finish. It holds
+them until the file is released or cancelled, or its lease expires. Files leave 16 MiB of the volume free, or a sixteenth of a smaller one, and 16,384 inodes or half of them,
+for the records that commit, cancel, deliver and remove them. A file that does not fit waits on its satellite, and takes the space of an interrupted
+upload with its own file ID.
+
+**Store health.**
+
+| Situation | Response |
+| --- | --- |
+| All stores are down or full | The node keeps its decoded segments and then withholds credit, so nothing is sent twice |
+| A directory is full, but holds partly received files | The node drops the segments of other files, so that those can finish, and the sources retry as for a refused file |
+| One of several has failed | New files avoid it. An upload starts again in another once it has waited about as long as that takes. Only a repeated receipt, and a file whose rename was in progress, wait |
+| A working store refuses one file, as for a quota | The node drops the segment, and the source retries at intervals of 2 s to 15 minutes. For up to 32 files of several segments that lack space, the node retries one segment itself for a day, the source waits, and the stations keep that node |
+| A ground node hears no neighbor | It keeps its decoded segments and signs no release, because it may have been revoked |
+| Only one ground node cannot use a store | After 15 s, its stations prefer the other ground nodes. It relays the files of a station that reaches no other. |
+| A tenant's directory is unusable, or `TENANT/FILE_ID` has other content | Those files wait, and the node logs the cause. The store counts as working |

@@ -102,3 +102,14 @@ of `SlowDown`, 18 MiB had taken 13,408 symbols, which is one pass.
 
 Not tried: NFS, a volume without hard links or with case-insensitive names, Amazon S3 itself, and a tenant that takes a file
 before the rename's sync without syncing its removal.
+
+## Behavior in detail
+
+These rules hold in 0.4.0. The manual has only their summary.
+
+**Verification after errors.** An I/O error, or 30 minutes without progress,
+restarts the read-back. A failed duplicate write could leave unsynced bytes for the read-back, so a directory store
+syncs the file after it, and discards an upload whose sync fails with an I/O error.
+
+**Writes after the verification.** A file is read again if its change or modification time differs at the rename. The read-back starts only once the clock has passed the file's
+modification time, so that any later write changes it.

@@ -66,3 +66,10 @@ unopened ones, and a flow opened thousands of files before it sent one. Opening 
   whole symbol 1.24, and data in cache 0.90.
 - Releasing 256 small files in a batch instead of 64 gave nothing measurable (595 and 515 files a second against 688
   and 492, on a heavily shared disk).
+
+## Behavior in detail
+
+These rules hold in 0.4.0. The manual has only their summary.
+
+**Conflicts.** The receipt of a conflict with a published file also has a hash of that file's name, size, SHA-256 and metadata. A source whose file differs only
+in its segment size takes that as the release.

@@ -122,6 +122,14 @@ With 100,000 files in ten directories, on a machine with other load (one run eac
 
 A killed 0.3.0 had renamed, marked, closed, ignored and settling files. After the upgrade, no mode sent one twice, with or without `move`.
 
+## Behavior in detail
+
+These rules hold in 0.4.0. The manual has only their summary.
+
+**The clocks of `fleet send-watched`.** It scans the tree, and succeeds once the statement is durable. If the satellite's clock is fast, a file must be older by that much,
+and after a backward step, its change time can be in the future. In both cases, it is enough that the watch had seen the same version before the signature.
+The satellite dates the signature early by the delay of the links, which is at most 1 s unless a longer delay lasts for five copies of the command and at least 2 s.
+
 ## What remains
 
 1. **Products and metadata.** A checksum marker could make its files a product: `ChecksumMarker::files` has the count, and `CompletionStatement` is the place for a product,

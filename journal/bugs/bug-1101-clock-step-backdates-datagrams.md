@@ -1,6 +1,6 @@
 # Bug 1101: a clock step backdates the datagrams that wait in a socket
 
-**Found.** By the lead, a model, while tracing why a script with libfaketime saw no entitlement after the fix of 320.
+**Found.** By a model, while tracing why a script with libfaketime saw no entitlement after the fix of 320.
 
 **Cause.** The kernel stamps a datagram with the wall clock, and the node converts that with the current offset. After a forward step, a
 waiting datagram seems as old as the step is long. Its delay sample and the age of its telemetry are wrong. With libfaketime, that holds for

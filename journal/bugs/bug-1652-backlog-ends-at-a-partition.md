@@ -1,6 +1,6 @@
 # Bug 1652: `cut_off_region` seed 73 gets 0.678 (open)
 
-**Found.** By the lead engineer, a model, in the benchmark of 600 satellites.
+**Found.** By a model, in the benchmark of 600 satellites.
 
 **How it shows.** The region is cut off at second 40. The tenant's reachable backlog ends two seconds later, and it has one in only 11 seconds of that window.
 In seconds 40 and 41 it gets 2.7 of 7.2 MB, which decides the ratio. The cause of that dip is not traced; the kind is that of [bug 513](bug-513-short-backlogs.md), which has the failed attempts.
