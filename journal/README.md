@@ -1,7 +1,8 @@
 # The decision journal
 
 Each entry has one decision: the problem, the options with their measurements, and what failed. Entries describe the code of their time, with
-its paths; [the manual](../README.md#manual) describes today's. [`bugs`](bugs/) has a note for each bug, and
+its paths; [the manual](../README.md#manual) describes today's. A section "Behavior in detail" has the rare cases that the manual omits.
+Before [One ledger](one-ledger.md), the ledger consisted of files in the stores. [`bugs`](bugs/) has a note for each bug, and
 [`experiments`](../experiments/README.md) has the code of rejected designs.
 
 ## Coding and links
