@@ -11,7 +11,7 @@ import pytest
 
 from catalog_access import back_up_catalog, restore_catalog, run_sql
 from clock_offset import make_clock_environment
-from fleet_operator import start_commanded_fleet
+from fleet_operator import Operator, configure_commanded_fleet, start_commanded_fleet
 from local_fleet import TENANT, LocalFleet, Node, link_nodes, run_crossflow, wait_until
 
 FAST_CLOCK = os.environ | make_clock_environment("+600")
@@ -217,20 +217,32 @@ def test_restored_catalog_sends_no_command_that_a_lost_one_has_overruled(
         assert operator.get_command(last_id)["state"] == "succeeded"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the catalog has the only copy of the later command")
-def test_restored_catalog_sends_no_command_that_one_of_a_store_outage_has_overruled(fleet: LocalFleet) -> None:
+def test_overruling_command_is_refused_while_every_store_is_down(fleet: LocalFleet) -> None:
     operator = start_commanded_fleet(fleet)
     fleet.nodes["source"].stop()
     command_id = operator.queue_command("set", "source", "log.level=debug")
-    back_up_catalog(fleet)
     hidden_path = fleet.store_directory.rename(fleet.directory / "hidden")
-    operator.run_command("set", "source", "log.level=", "--no-wait")
-    operator.ground.stop()
+    assert "not issued" in operator.run_command("set", "source", "log.level=", "--no-wait", exit_code=4).stderr
+    commands = operator.ground.send_request("GET", "/v1/fleet/commands").json["commands"]
+    assert [command["id"] for command in commands] == [command_id]
     hidden_path.rename(fleet.store_directory)
-    restore_catalog(fleet)
-    fleet.start_nodes()
-    wait_until(lambda: "store" in operator.ground.get_faults() or operator.get_command(command_id).get("finished_time"))
-    assert operator.get_command(command_id).get("state") != "succeeded"
+    wait_until(lambda: not operator.ground.get_faults())
+    operator.queue_command("set", "source", "log.level=")
+
+
+@pytest.mark.parametrize("ground_name", ["ground", pytest.param("other", marks=pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="only the accepting node knows that the backup has failed"))])
+def test_command_is_unconfirmed_until_a_store_has_it(fleet: LocalFleet, ground_name: str) -> None:
+    configure_commanded_fleet(fleet)
+    fleet.add_node("other", "ground")
+    operator = start_commanded_fleet(fleet)
+    fleet.nodes["source"].stop()
+    operator.queue_command("list-watched", "source")
+    hidden_path = fleet.store_directory.rename(fleet.directory / "hidden")
+    command_id = operator.run_json("list-watched", "source", "--no-wait", exit_code=4)["id"]
+    assert not Operator(fleet, ground_name).get_command(command_id)["is_confirmed"]
+    hidden_path.rename(fleet.store_directory)
+    wait_until(lambda: operator.get_command(command_id)["is_confirmed"])
 
 
 def test_command_of_an_outage_reaches_the_journal_so_that_a_restore_is_refused(fleet: LocalFleet) -> None:
@@ -240,7 +252,7 @@ def test_command_of_an_outage_reaches_the_journal_so_that_a_restore_is_refused(f
     hidden_path = fleet.store_directory.rename(fleet.directory / "hidden")
     subprocess.run(["cp", "-a", hidden_path, fleet.directory / "backup"], check=True)
     wait_until(lambda: "store" in operator.ground.get_faults())
-    operator.run_command("list-watched", "source", "--no-wait")  # The catalog has it.
+    operator.run_command("list-watched", "source", "--no-wait", exit_code=4)  # Only the catalog has it.
     hidden_path.rename(fleet.store_directory)
     wait_until(lambda: run_sql(fleet, "SELECT 1 FROM files WHERE tenant = 'crossflow-history-events'"))
     wait_until(lambda: not operator.ground.get_faults())

@@ -38,6 +38,8 @@ constexpr Duration kMaxStatusAge = 5s;
 constexpr Duration kFirstSearchTimeout = 100ms;
 constexpr Duration kSearchTimeout = 1500ms;
 constexpr Duration kCommandCheckInterval = 20ms;
+constexpr Duration kBackupTimeout = 5s;
+constexpr Duration kBackupRetryInterval = 200ms;
 
 HttpResponse make_json_response(std::string body) { return {.body = std::move(body)}; }
 
@@ -83,11 +85,28 @@ struct GroundOperations::State {
   CommandQueue queue{environment, access_store, std::bind_front(cancel_in_ledger, std::ref(stores)), wall_clock};
   std::set<std::uint64_t> unrecorded_ids;  // The submitted commands that may lack a history event.
   bool is_recording_event = false;
+  std::mutex unsaved_mutex{};
+  std::set<std::uint64_t> unsaved_ids{};  // The submitted commands whose backup has failed. Needs `unsaved_mutex`.
 
-  /// This machine may have the only catalog. A logged change is in force even if no store takes it.
-  void back_up_documents() {
-    if (const Result<> result = backup.save_documents(); !result)
-      log_event(LogLevel::Warning, "catalog_backup_failed", {{"error", result.error().message}});
+  /// This machine may have the only catalog. A logged change is in force even if this fails.
+  Result<> back_up_documents() {
+    const TimePoint deadline = TimePoint::clock::now() + kBackupTimeout;
+    Result<> result = backup.save_documents();
+    while (!result && result.error().code == ErrorCode::Unavailable && TimePoint::clock::now() < deadline) {
+      std::this_thread::sleep_for(kBackupRetryInterval);
+      result = backup.save_documents();
+    }
+    if (!result) log_event(LogLevel::Warning, "catalog_backup_failed", {{"error", result.error().message}});
+    return result;
+  }
+
+  /// Clears `logged_rank` in those `records` that only the catalog has, so that a response shows them as unconfirmed.
+  void mark_unsaved_commands(std::span<CommandRecord> records) {
+    const std::lock_guard lock(unsaved_mutex);
+    if (!unsaved_ids.empty() && backup.save_documents()) unsaved_ids.clear();
+    for (CommandRecord& record : records) {
+      if (unsaved_ids.contains(record.command.id)) record.logged_rank.reset();
+    }
   }
 
   /// Catches up with the other ground nodes.
@@ -234,8 +253,9 @@ struct GroundOperations::State {
   Result<HttpResponse> log_policy_change(const HttpRequest& request) {
     ASSIGN_OR_RETURN(const std::vector<Bytes> documents, read_documents(request.body));
     RETURN_IF_ERROR(policy_publisher.publish_documents(documents));
-    back_up_documents();
-    return make_json_response("{\"is_published\":true}\n");
+    nlohmann::json response{{"is_published", true}};
+    if (const Result<> saved = back_up_documents(); !saved) response["backup_error"] = saved.error().message;
+    return make_json_response(dump_json(response) + '\n');
   }
 
   Result<HttpResponse> list_targets(const HttpRequest& /*request*/) {
@@ -259,6 +279,12 @@ struct GroundOperations::State {
   Result<HttpResponse> submit_commands(const HttpRequest& request) {
     ASSIGN_OR_RETURN(const std::vector<Bytes> documents, read_documents(request.body));
     ASSIGN_OR_RETURN(const std::vector<CommandRecord> records, verify_commands(environment.credentials, documents));
+    // If a restore of the catalog lost such a command, an earlier one that it overrides would stay in force.
+    const auto needs_order = [](const CommandRecord& record) { return get_resource(record.command.body) != 0; };
+    if (const Result<> saved = std::ranges::any_of(records, needs_order) ? back_up_documents() : Result<>(); !saved) {
+      return make_error(ErrorCode::Unavailable, "the command was not issued, because no store can record it: {}",
+                        saved.error().message);
+    }
     ASSIGN_OR_RETURN(auto accepted, tasks.await_callback<std::vector<CommandRecord>>([&](auto finish, TimePoint now) {
       queue.submit_commands(records, finish, now);
     }));
@@ -267,17 +293,22 @@ struct GroundOperations::State {
       const std::uint64_t id = accepted.back().command.id;
       if (!accepted.back().is_confirmed() || !store_caller.run_call(make_history_call("command", id)))
         tasks.post_task([this, id](TimePoint /*now*/) { unrecorded_ids.insert(id); });
-      if (accepted.back().is_confirmed()) back_up_documents();
+      if (accepted.back().is_confirmed() && !back_up_documents()) {
+        const std::lock_guard lock(unsaved_mutex);
+        for (const CommandRecord& record : accepted) unsaved_ids.insert(record.command.id);
+      }
     }
+    mark_unsaved_commands(accepted);
     return make_json_response(encode_commands(accepted));
   }
 
   Result<HttpResponse> list_commands(const HttpRequest& request) {
     ASSIGN_OR_RETURN(const std::size_t limit, get_number_parameter(request, "limit", kMaxPageSize, kMaxListSize));
     std::ignore = synchronize_log();
-    ASSIGN_OR_RETURN(const auto records, tasks.await_result<std::vector<CommandRecord>>([&](TimePoint /*now*/) {
+    ASSIGN_OR_RETURN(auto records, tasks.await_result<std::vector<CommandRecord>>([&](TimePoint /*now*/) {
       return queue.list_commands(request.find_parameter("node"), limit);
     }));
+    mark_unsaved_commands(records);
     return make_json_response(encode_commands(records));
   }
 
@@ -292,6 +323,7 @@ struct GroundOperations::State {
       ASSIGN_OR_RETURN(record, get_record(id));
       return is_final(record.state);
     }));
+    mark_unsaved_commands({&record, 1});
     return make_json_response(encode_command(record));
   }
 
