@@ -354,6 +354,7 @@ paths:
           description: >
             The catalog has the documents, and every ground node publishes them. Without `is_published` in the JSON body, the node
             has an earlier version, and publishPolicyDocuments must follow. Status 409 means that another change came first.
+            `backup_error` is present if no store has taken the backup of the change.
         default: { $ref: "#/components/responses/Error" }
   /v1/fleet/plan-chunks:
     get:
@@ -774,7 +775,7 @@ components:
     Command:
       type: object
       properties:
-        is_confirmed: { type: boolean, description: "The command is durable in the catalog, and for a cancellation so is the ledger's decision." }
+        is_confirmed: { type: boolean, description: "The command is durable in the catalog and in a store, and for a cancellation so is the ledger's decision." }
         ledger_outcome: { description: "That decision, once this ground node knows it. A product is always cancelled, although its earlier releases stay.", enum: [cancelled, released, null] }
         id: { type: string }
         node: { type: string }

@@ -21,7 +21,7 @@ A copy in progress returns as waiting, and takes the path of a restored catalog,
 
 Each record takes a claim number, which the catalog commits first. A higher one in a store thus proves a loss, and the recovery replays it before any query or
 command is answered. That also reveals a rollback which keeps the file's inode and has lost no release. Commands and policy are saved before their reply, and the rest every second.
-A failure is only logged, because the change is already in force. The records go to the first active store that answers in 3 s. When a store leaves or is adopted, all rows are saved again.
+If that fails, a command is unconfirmed, and a policy change warns. The records go to the first active store that answers in 3 s. When a store leaves or is adopted, all rows are saved again.
 My first snapshot held the whole command log, which a bucket cannot return above 64 MiB. Each document above 16 KiB is now a record of its own.
 The delivery and removal of 20,000 files wrote 40 records with 7.9 MB, and the last one followed within 0.6 s, in one run on each database.
 Telemetry returns by itself, and the stream keys are omitted so that no retired key lasts.
@@ -56,6 +56,22 @@ of the backup makes `store lost` name it.
 | A new fleet waits for all its stores | A change of behavior, which the changelog states. Nothing is acknowledged or created meanwhile, and two expected failures have gone |
 | The damaged journal names the entry | **Weaker,** and its known issue had gone without its cause. Both are back |
 | The audits | As strict. The excuse for a repeated release is narrower |
+
+## A third reader
+
+| Change | Judgement |
+| --- | --- |
+| A command was confirmed while every store was down | **A weakened promise** of 0.3.0, which [the delivery review](delivery-review.md) had accepted. Commands that need an order are refused again, and the others are unconfirmed on the accepting node. A policy change, which 0.3.0 refused, takes effect with a warning |
+| Killed deliveries to MinIO may need `--again` | 0.3.0 listed the same issue. But the test also accepted a silent crash. It now checks the exit code, and that the bucket lacks exactly the named files |
+| A restored catalog runs both commands; a restore repeats later deliveries; a lost first record | As strict. A withdrawn command still must not run. The second test removes the backup to keep its fault, and the third permits fewer repetitions |
+| `FailedStoreRecoversWhileAnotherHangs` | **Weaker:** no large file used the recovered store. One does again. With mixed files after an outage of all stores, 4 of 60 still waited for the hung store after 300 s, which is now an expected failure. In 0.3.0, all files of a hung store waited |
+| `SlowStoreTest`, `ReleaseRemovalTest`, the simulated bucket, the changed bytes, the lost keys, the damaged ledger record | As strict or stricter, by reading |
+| No repair in a second batch between two regions | Accepted, but the repairs of the first batch have only a likely cause |
+| The HTTP fuzz target on a real directory | Accepted. The race was the simulated disk's |
+
+The replay passed these attempts on both databases: a withdrawal followed at once by SIGKILL and the loss of the machine; and `--remove-after 0s` after a restore and after a rebuild,
+with delivered and undelivered files, each of which arrived once. `backups/` has no access for tenants, like `journal/`. Its records have a checksum but no signature,
+so whoever can write the store's state can forge a delivery's state or omit a command.
 
 ## What remains
 

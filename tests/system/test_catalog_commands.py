@@ -282,10 +282,13 @@ def test_killed_deliveries_to_a_bucket_leave_each_file_at_its_name(site, request
             process.stdout.readline()
             time.sleep(delay_s)
     command = [BINARY, *arguments, "--store", "store", "--tenant", TENANT]
-    errors = subprocess.run(command, cwd=site.directory, env=environment, capture_output=True, text=True).stderr
+    result = subprocess.run(command, cwd=site.directory, env=environment, capture_output=True, text=True)
+    errors = result.stderr
     # After a kill during a completion, MinIO can have neither the upload nor the object. That needs --again.
     lost_ids = re.findall(rf"{TENANT}/(\w+) yet: cannot tell whether the tenant has had", errors)
     assert len(lost_ids) <= 3 and len(errors.splitlines()) == len(lost_ids) + bool(lost_ids), errors
+    assert result.returncode == int(bool(lost_ids))
+    assert minio.send_request(f"{BUCKET}?list-type=2").count("<Key>") == len(contents) - len(lost_ids)
     if lost_ids:
         site.run_command(*arguments, "--again", *lost_ids, env=environment)
     site.run_command(*arguments, env=environment)

@@ -225,6 +225,8 @@ def test_overruling_command_is_refused_while_every_store_is_down(fleet: LocalFle
     assert "not issued" in operator.run_command("set", "source", "log.level=", "--no-wait", exit_code=4).stderr
     commands = operator.ground.send_request("GET", "/v1/fleet/commands").json["commands"]
     assert [command["id"] for command in commands] == [command_id]
+    options = "--keys", fleet.directory / "keys", "--socket", operator.ground.socket_path
+    assert "only the catalog" in run_crossflow("policy", "set", TENANT, "--weight", "7", *options).stderr
     hidden_path.rename(fleet.store_directory)
     wait_until(lambda: not operator.ground.get_faults())
     operator.queue_command("set", "source", "log.level=")

@@ -81,6 +81,10 @@ enum class UnorderedPublication : std::uint8_t { Never, WithoutStore, AlsoAfterC
 Result<> post_policy_documents(HttpClient& client, std::span<const Bytes> documents, UnorderedPublication unordered) {
   const Result<Json> logged = client.send_post("/v1/fleet/policy-log", as_string_view(encode_document_list(documents)))
                                   .and_then(parse_json_object);
+  if (logged && logged->contains("backup_error")) {
+    fmt::print(stderr, "crossflow: warning: the change is in force, but only the catalog has recorded it: {}\n",
+               logged->value("backup_error", ""));
+  }
   // A ground node of an earlier version only logs the documents.
   if (logged)
     return logged->value("is_published", false) ? Result<>() : post_documents(client, kPolicyDocumentsPath, documents);

@@ -1,5 +1,7 @@
 // Stores that fail in part: one of several, a nearly full one, or one that refuses a tenant.
 
+#include <gtest/gtest-spi.h>
+
 #include <utility>
 
 #include "tests/transfer/transfer_network.hpp"
@@ -140,6 +142,7 @@ TEST_F(StoreIsolationTest, FailedStoreRecoversWhileAnotherHangs) {
   expect_delivery(files);
   set_faults("store-a", "store-c");
   EXPECT_TRUE(network_.deliver_file(network_.submit_file({"later", 100'000}), 20s));
+  EXPECT_TRUE(network_.deliver_file(network_.submit_file({"later-large", 600'000}), 20s));
 }
 
 TEST_F(StoreIsolationTest, SmallFilesResumeAfterAnOutageOfAllStoresAlthoughOneHangs) {
@@ -151,6 +154,16 @@ TEST_F(StoreIsolationTest, SmallFilesResumeAfterAnOutageOfAllStoresAlthoughOneHa
   set_faults("store-a");
   network_.run_for(20s);
   expect_delivery(files);
+}
+
+// Expected to fail: some files of several segments wait until the hung store returns.
+TEST_F(StoreIsolationTest, MixedFilesResumeAfterAnOutageOfAllStoresAlthoughOneHangs) {
+  set_faults(std::nullopt, "store");
+  const std::vector<TestFile> files = submit_mixed_files(network_, 60);
+  network_.run_for(30s);
+  set_faults("store-a");
+  network_.run_for(20s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(network_.finished_file_ids.size(), files.size()), "finished_file_ids");
 }
 
 TEST_F(StoreIsolationTest, HangOfAllStoresCausesBackpressureInsteadOfRetransmission) {
