@@ -68,8 +68,8 @@ These rules hold in 0.4.0. The manual has only their summary.
 - **Cancellation.** A `cancel` or `discard` is confirmed only once the ledger has it. The file ID is then never released, even if the
   command fails or expires, unless the command reports that it already was. With `--product`, no further file of that product ID is released.
   It is confirmed only once each file of the product that is already committed has been published or cancelled.
-- **While the catalog is down or full,** commands cannot be ordered. `set`, `upload`, `priority`, `pause`, `resume` and `rotate-key` are
-  therefore refused with the exit code 4, and the others are sent unconfirmed. If the catalog fails during the submission, the exit code is 4 too, and
+- **While the catalog or every store is down or full,** `set`, `upload`, `priority`, `pause`, `resume` and `rotate-key` are
+  refused with the exit code 4, and the others are sent unconfirmed. If the catalog fails during the submission, the exit code is 4 too, and
   `fleet commands` later shows whether it has recorded the command. Confirmed commands that can be withdrawn wait for the catalog.
 
 **Deletions that depend on a copy.** You can queue the `fleet` commands of steps 2 and 3 together. A `fleet cancel`, `discard` or `remove-unidentified` waits for the latest `resend`, `export` or
