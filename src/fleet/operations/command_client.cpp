@@ -133,7 +133,8 @@ Result<> check_command_success(const Json& status) {
   if (is_pending(status) && !status.value("is_confirmed", true)) {
     return make_error(
         ErrorCode::Unavailable,
-        "{} is not confirmed, because the catalog is unavailable; this ground node sends it while it runs", subject);
+        "{} is not confirmed, because the catalog or every store is down; this ground node sends it while it runs",
+        subject);
   }
   if (is_pending(status)) {
     return make_error(ErrorCode::Unavailable,

@@ -21,7 +21,7 @@ const LEDGER_NOTES = new Map([
   ['cancelled', 'The ledger has cancelled this ID, so no satellite can deliver it'],
   ['released', 'This ID has already been released, which a cancellation cannot undo'],
 ]);
-const UNCONFIRMED_NOTE = 'it is not in the catalog, so a restart of the ground node loses it';
+const UNCONFIRMED_NOTE = 'it is not in both the catalog and a store, so a restart or a restore can lose it';
 const DOUBLE_PRESS_INTERVAL_MS = 500;
 let previousEnterTime = -Infinity;
 let listedCommands = [];
