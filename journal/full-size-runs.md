@@ -52,12 +52,6 @@ The clusters differ, and no run has the store queues without the catalog, so the
 - **The backhauls still lose 7 to 8% of their packets,** against 12%. The place of that loss is unknown.
 - The ground's hosts are 41% idle, and a quarter of their time goes to the tunnels between the virtual machines. Twice the load needs fewer crossings or cheaper bytes there.
 
-### What remains
-
-1. Three seeds with default settings, once the catalog is the default. A run costs 40 core-hours, and starting a cluster 15 to 22.
-2. Before those runs, replace hosts whose hypervisor takes over a third of their time, or report them as above.
-3. End a run when its last file is verified, which saves a quarter of the cost.
-
 ## Congestion at the ground hosts
 
 Encryption, links between ground nodes and the log export followed run 5. These runs have seed 52817, whose simulated last receipt is at 147 s. None meets all four targets.
@@ -91,6 +85,148 @@ The slowest small files then waited for their writes instead, and a bucket besid
 2. A small file's write to a congested host takes seconds, and is repeated elsewhere only after 3 s. Repeat it after about 1 s, or let the catalog name the stores without uploads.
 3. Run 10 still raised the fault `ground node` about 200 times. A bypass has no counter or log entry, and its limit of two nodes has no test.
 4. PostgreSQL took 0.7 cores before the log export too. The ground thread's time in `std::_Rb_tree_increment`, under 1% of a host, was not traced.
+
+## Default settings on three new seeds
+
+The question: do default settings reach the four targets on seeds that nobody has traced, beside a541ae8 on the same machines? The code is 86a009a, with end-to-end encryption, links between ground nodes and one PostgreSQL catalog.
+The simulated references are of 560b25d. No host was replaced. All 3,272 files were verified and acknowledged in each run, and **runs 12 to 15 kept all five promises.**
+
+| Run | Seed | Efficiency | Worst share | Small p99, s | Last receipt, s; over the simulator's | Limit, s | CPU s/GB: a hop; the ground | Taken, %: mean; highest |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 11: a541ae8, polls of 5 ms | 60493 | 0.824 | 0.761 | 18.1 | 192; 1.33 | 135 | 2.9; 7.8 | 6; 34 |
+| 12 | 60493 | 0.930 | 0.877 | 2.6 | 175; 1.21 | 135 | 3.4; 7.8 | 8; 49 |
+| 13 | 77231 | 0.929 | 0.846 | 1.9 | 144; 1.15 | 117 | 3.6; 8.0 | 8; 57 |
+| 14 | 91357 | 0.917 | 0.881 | 4.1 | 146; 1.09 | 126 | 3.7; 7.8 | 6; 55 |
+| Median of 12 to 14 | | 0.929 | 0.877 | **2.6** | **1.15** | | **3.6; 7.8** | |
+| 15, with run 5's faults | 91357 | 0.915 | 0.929 | **7.0** | 154; **1.15** | 126 | 3.8; 7.9 | 7; 51 |
+| Target; with faults | | 0.92; 0.89 | 0.80 | 2; 5 | 1.04; 1.10 | | 1.5; 4 | |
+
+The mesh now keeps its targets, and **both misses arise on the ground.** The downlinks are 97% busy, and in runs 12 and 14 the last byte was decoded at 1.04 times the simulator's last receipt. Two things follow it:
+
+1. **Large files wait for one congested store.** In run 12, three of them got their receipts 28 to 36 s after their last bytes. Stores 22 and 0 raised most of the `slow store` faults, and the hypervisor took most from host 22.
+   A file stays on a store that gives it 12.5 MB/s, although 30 other stores are idle by then. The nodes waited for a store 28 to 39% of the time, against 4% in run 4 at a similar loss.
+   The clusters differ, so that may be a regression; the two builds have not run on the same machines.
+2. **Repairs trickle into an empty mesh.** In run 13, the bulk ended at second 128, or 1.02 times the simulator's. One satellite then paused, and delivered another 150 MB in bursts from second 132 to 143. I take those for repairs, about 13 s after their first pass.
+   The guess above, the congestion margin, does not fit, because that margin already ends with the backlog. The learned timeout would: it is the peak lateness plus up to 5 s, and early repairs are limited to a tenth of the recent symbols.
+   Where the first pass was lost is not traced. The likely place is a bypass of a ground node, which has no counter.
+
+A small file's p99 is almost all between its last byte and its receipt. The hosts of the ground nodes lose 6 to 8% of their incoming packets in the tunnels, and their own sockets dropped fewer than 900 in a run.
+That loss also slows the TCP connections to the stores. Stations raised the fault `ground node` 130 to 176 times in the runs without a fault.
+
+### What remains
+
+1. Run 9dd2343 and today's code on the same machines, to tell a regression of the stores' wait from the cluster. Export each store's write latency first.
+2. Move a queued file to another store when that would finish it sooner, instead of below a fixed rate. Repeat a small file's write elsewhere after about 1 s instead of 3.
+3. Count bypasses, and find where their data is lost. Let a source repair at once when its plan leaves it unused capacity.
+4. The catalog's backup in the stores (e1f46d5) and the repeated hedging of small files (b9bfae0) followed these runs.
+
+## Run 13: no fault
+
+| Where the time goes | full_size |
+| --- | --- |
+| Files with a receipt | 3272 of 3272 (272 GB) |
+| Efficiency | 0.929 |
+| Worst share ratio | 0.846 |
+| Decoded; released | 17.3 Gbit/s; 15.0 Gbit/s |
+| Small file, from submission to receipt: median; p99, s | 0.48; 1.91 |
+| Last receipt, s | 143.7 |
+| Limit: all stations receive at their capacity, net of loss, s | 117.2 |
+| Downlinks busy until second 129 | 97.3% |
+| Ground nodes waiting for a store until second 129 | 27.5% |
+| Backhaul packets lost | 7.5% |
+| Packets that the real network lost: all; those to ground nodes | 1.3%; 7.5% |
+| Datagrams that the ground nodes' full sockets dropped | 72 |
+| Hops of a packet | 6.8 |
+
+| Of the 275 satellites with files, the last file was | Half, s | 90% | Last |
+| --- | --- | --- | --- |
+| Accepted | 76.1 | 98.0 | 106.8 |
+| Decoded | 85.6 | 125.0 | 143.5 |
+| Acknowledged | 86.6 | 128.7 | 143.7 |
+
+| Median; p99, s | Up to 10 MB | Up to 1 GB | Larger |
+| --- | --- | --- | --- |
+| Submission to acceptance | 0.01; 0.11 | 0.00; 1.45 | 4.68; 9.39 |
+| Submission to the first decoded byte | 0.06; 0.29 | 9.43; 103.73 | 2.69; 65.85 |
+| First to last byte | 0.06; 0.57 | 2.96; 70.26 | 27.22; 95.29 |
+| Last byte to the receipt | 0.31; 1.73 | 0.77; 10.95 | 2.88; 10.78 |
+| Submission to the receipt | 0.48; 1.91 | 21.51; 114.39 | 48.21; 105.14 |
+
+| Percent of the cores until second 130: mean (highest, on host) | Hosts without ground nodes | Hosts with them | CPU s for each decoded GB |
+| --- | --- | --- | --- |
+| (disk busy) | 2.8 (10.3, 107) | 5.8 (9.0, 0) |  |
+| ground |  | 13.2 (16.6, 21) | 7.97 |
+| idle | 65.0 (85.5, 37) | 34.9 (53.6, 23) |  |
+| idle, waiting for a disk | 0.3 (1.2, 44) | 0.4 (0.7, 0) |  |
+| launcher | 1.5 (5.1, 44) | 0.7 (1.0, 21) | 3.25 |
+| minio |  | 17.0 (24.8, 17) | 10.26 |
+| other programs and interrupts | 9.6 (25.2, 43) | 25.2 (30.7, 24) | 32.61 |
+| postgres | 0.2 (16.9, 127) |  | 0.32 |
+| satellite | 13.2 (37.7, 63) |  | 24.19 |
+| station | 2.2 (9.5, 41) |  | 3.94 |
+| taken by the hypervisor | 8.1 (57.3, 47) | 8.6 (29.4, 15) | 19.93 |
+
+| The last files | Satellite | Size | Submitted, s | First byte | Last byte | Receipt |
+| --- | --- | --- | --- | --- | --- | --- |
+| row-385 | sat-0280 | 389 MB | 30.6 | 116.3 | 143.5 | 143.7 |
+| row-315 | sat-0013 | 306 MB | 25.1 | 116.6 | 138.1 | 138.7 |
+| row-569 | sat-0075 | 388 MB | 45.8 | 67.0 | 136.5 | 137.0 |
+| row-807 | sat-0421 | 1.69 GB | 65.0 | 107.5 | 127.6 | 136.1 |
+| row-389 | sat-0136 | 3.20 GB | 30.9 | 50.1 | 126.9 | 136.0 |
+
+## Run 15: with faults
+
+| Where the time goes | full_size |
+| --- | --- |
+| Files with a receipt | 3272 of 3272 (292 GB) |
+| Efficiency | 0.915 |
+| Worst share ratio | 0.929 |
+| Decoded; released | 17.1 Gbit/s; 14.0 Gbit/s |
+| Small file, from submission to receipt: median; p99, s | 0.51; 6.96 |
+| Last receipt, s | 154.1 |
+| Limit: all stations receive at their capacity, net of loss, s | 125.7 |
+| Downlinks busy until second 139 | 97.5% |
+| Ground nodes waiting for a store until second 139 | 49.8% |
+| Backhaul packets lost | 7.8% |
+| Packets that the real network lost: all; those to ground nodes | 1.3%; 7.8% |
+| Datagrams that the ground nodes' full sockets dropped | 896 |
+| Hops of a packet | 6.2 |
+
+| Of the 289 satellites with files, the last file was | Half, s | 90% | Last |
+| --- | --- | --- | --- |
+| Accepted | 71.5 | 98.0 | 102.6 |
+| Decoded | 87.2 | 134.4 | 148.1 |
+| Acknowledged | 88.8 | 139.4 | 154.1 |
+
+| Median; p99, s | Up to 10 MB | Up to 1 GB | Larger |
+| --- | --- | --- | --- |
+| Submission to acceptance | 0.01; 0.11 | 0.00; 1.41 | 4.49; 14.24 |
+| Submission to the first decoded byte | 0.07; 0.28 | 9.23; 72.51 | 1.69; 28.64 |
+| First to last byte | 0.06; 0.85 | 2.95; 67.20 | 42.77; 106.54 |
+| Last byte to the receipt | 0.35; 5.27 | 0.76; 14.70 | 2.66; 30.74 |
+| Submission to the receipt | 0.51; 6.96 | 22.15; 103.22 | 54.73; 134.98 |
+
+| Percent of the cores until second 140: mean (highest, on host) | Hosts without ground nodes | Hosts with them | CPU s for each decoded GB |
+| --- | --- | --- | --- |
+| (disk busy) | 3.0 (17.5, 127) | 5.9 (8.3, 30) |  |
+| ground |  | 13.1 (17.8, 29) | 7.94 |
+| idle | 66.9 (88.6, 37) | 36.1 (55.8, 1) |  |
+| idle, waiting for a disk | 0.3 (1.8, 127) | 0.4 (0.5, 13) |  |
+| launcher | 1.5 (5.2, 85) | 0.7 (1.0, 21) | 3.18 |
+| minio |  | 16.5 (21.7, 21) | 9.99 |
+| other programs and interrupts | 8.9 (18.6, 94) | 27.1 (83.1, 0) | 32.70 |
+| postgres | 0.2 (18.6, 127) |  | 0.36 |
+| satellite | 12.8 (31.2, 107) |  | 23.47 |
+| station | 2.2 (10.5, 126) |  | 4.05 |
+| taken by the hypervisor | 7.3 (51.4, 111) | 6.0 (15.9, 14) | 17.03 |
+
+| The last files | Satellite | Size | Submitted, s | First byte | Last byte | Receipt |
+| --- | --- | --- | --- | --- | --- | --- |
+| row-793 | sat-0254 | 311 MB | 61.7 | 63.1 | 138.6 | 154.1 |
+| row-1179 | sat-0341 | 3.69 GB | 92.0 | 92.6 | 118.6 | 149.3 |
+| row-231 | sat-0004 | 318 MB | 18.1 | 67.2 | 135.4 | 149.2 |
+| row-624 | sat-0312 | 376 MB | 48.3 | 80.2 | 148.1 | 148.8 |
+| row-608 | sat-0018 | 359 MB | 46.8 | 129.0 | 145.0 | 145.3 |
 
 ## Run 4: no fault
 
