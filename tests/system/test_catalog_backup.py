@@ -148,6 +148,32 @@ def test_bucket_keeps_documents_that_exceed_the_limit_of_one_response(fleet, min
     assert sorted(run_statement(query)) == documents
 
 
+@pytest.mark.parametrize("table, values, condition", [
+    ("entitlements (slot_number, ground_node, nonce, record)", "number, 'node', 1, hex(zeroblob(8192))",
+     "ground_node = 'node'"),
+    ("documents", "'commands/uploads.1/' || number || '/0', zeroblob(16384)", "name LIKE 'commands/uploads%'")],
+    ids=["entitlements", "small uploads"])
+def test_bucket_keeps_small_rows_whose_total_exceeds_the_limit_of_one_response(fleet, minio, table, values, condition):
+    row_count = 4200  # Of 16 KiB each.
+    fleet.catalog = "sqlite"
+    fleet.start_nodes()
+    publish_change(fleet, fleet.nodes["ground"], "policy", "set", TENANT, "--weight", "7")
+
+    def run_statement(sql):
+        [path] = fleet.directory.glob("catalog-*.sqlite")
+        with closing(sqlite3.connect(path, timeout=60, isolation_level=None)) as catalog:
+            return catalog.execute(sql).fetchall()
+
+    progress_query = ("SELECT snapshot_number FROM backup_state" if table == "documents" else
+                      f"SELECT COUNT(*) = {row_count} FROM entitlements WHERE {condition} AND backup_stamp = 1")
+    earlier_progress = run_statement(progress_query)
+    run_statement(f"WITH numbers (number) AS (SELECT 1 UNION SELECT number + 1 FROM numbers LIMIT {row_count})"
+                  f" INSERT INTO {table} SELECT {values} FROM numbers")
+    wait_until(lambda: run_statement(progress_query) != earlier_progress, timeout_s=180, interval_s=0.5)
+    assert rebuild_catalog(fleet) == ""
+    assert run_statement(f"SELECT COUNT(*) FROM {table.split()[0]} WHERE {condition}") == [(row_count,)]
+
+
 def test_rollback_of_the_catalogs_volume_loses_no_command(fleet):
     fleet.catalog = "sqlite"
     configure_commanded_fleet(fleet)

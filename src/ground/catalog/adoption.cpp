@@ -61,6 +61,11 @@ Result<std::vector<std::size_t>> Recovery::adopt_stores(std::optional<std::size_
     if (identity.count != kMaxStoreCount) continue;
     for (const auto& [session, number] : heads) epoch = std::max(epoch, get_session_epoch(get_session_id(session)) + 1);
   }
+  // A catalog that has been restored since this one's epoch has given its cursors other sequence numbers.
+  if (std::ranges::any_of(recorded.records,
+                          [&](const auto& record) { return record && record->loss_epoch > state.epoch; }))
+    statements.push_back(
+        {"INSERT INTO cursor_limits SELECT tenant, $1, 0 FROM tenants WHERE TRUE ON CONFLICT DO NOTHING", {epoch}});
   CatalogState adopted{.epoch = stored_state.epoch};
   std::vector<std::size_t> faulty_indices;
   std::map<std::size_t, std::string> missing_entries;

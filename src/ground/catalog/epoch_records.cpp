@@ -27,6 +27,7 @@ std::string encode_epoch_record(const EpochRecord& record) {
   journal::EpochRecord message;
   message.set_epoch(record.epoch);
   message.set_nonce(record.nonce);
+  message.set_loss_epoch(record.loss_epoch);
   message.set_store_index(record.store_index);
   for (const StoreRow& row : record.stores) {
     journal::Store& store = *message.add_stores();
@@ -67,7 +68,10 @@ Result<std::optional<EpochRecord>> read_latest_epoch_record(BlobStore& store) {
     return make_error(ErrorCode::Corrupt, "{}/{} is damaged; remove it, and run 'crossflow store adopt'",
                       kStoreStateDirectory, get_epoch_key(epoch));
   }
-  EpochRecord record{.epoch = epoch, .nonce = message.nonce(), .store_index = message.store_index()};
+  EpochRecord record{.epoch = epoch,
+                     .nonce = message.nonce(),
+                     .store_index = message.store_index(),
+                     .loss_epoch = message.loss_epoch()};
   record.is_challenged = std::ranges::any_of(
       names, [](const std::string& name) { return fmt::format("{}/{}", kEpochArea, name) == kChallengeKey; });
   for (const journal::Store& row : message.stores()) {

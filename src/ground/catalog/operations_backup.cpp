@@ -22,13 +22,18 @@ constexpr char kDocumentArea[] = "backups/documents";
 constexpr char kChangeArea[] = "backups/changes";
 constexpr int kGroupShift = 16;
 constexpr std::size_t kPageRowCount = 10'000;
+/// For each table, so that a record stays below the 64 MiB that the S3 client reads.
+constexpr std::size_t kMaxPageBytes = 8 << 20;
 constexpr Duration kStoreTimeout = 3s;
 
 /// Satellites repeat their telemetry, and a backup must not keep the stream keys that the fleet has retired.
 constexpr char kIsSaved[] =
     "(name LIKE 'commands/%' AND name NOT LIKE 'commands/telemetry%' OR name LIKE 'delivery-%')";
 /// The blocks of uploads and the entries of logs never change, so each large one is read and written once.
-constexpr char kIsLarge[] = "(name LIKE 'commands/%' AND length(body) > 16384)";
+/// Small blocks count as large while they would add over 16 MiB to the snapshot.
+constexpr char kIsLarge[] =
+    "(name LIKE 'commands/%' AND length(body) > 16384 OR name LIKE 'commands/uploads%' AND 16777216 <"
+    " (SELECT SUM(length(body)) FROM documents WHERE name LIKE 'commands/uploads%' AND length(body) <= 16384))";
 
 /// A row needs a backup while its column backup_stamp differs from `stamp`, as in the table's partial index.
 struct TableBackup {
@@ -80,6 +85,20 @@ std::string compare_key(const TableBackup& table, std::string_view operation, st
   for (std::size_t index = 0; index < table.key_columns.size(); ++index)
     parameters.push_back(fmt::format("${}", first_parameter + index));
   return fmt::format("({}) {} ({})", fmt::join(table.key_columns, ", "), operation, fmt::join(parameters, ", "));
+}
+
+/// Removes the rows that follow kMaxPageBytes of text and blobs. Returns whether the table may have further changes.
+bool truncate_page(std::vector<SqlRow>& rows) {
+  std::size_t row_count = 0;
+  for (std::size_t byte_count = 0; row_count < rows.size() && byte_count < kMaxPageBytes; ++row_count) {
+    for (const SqlValue& column : rows[row_count]) {
+      if (std::holds_alternative<std::string>(column.get_variant())) byte_count += column.get_text().size();
+      if (std::holds_alternative<Bytes>(column.get_variant())) byte_count += column.get_bytes().size();
+    }
+  }
+  const bool has_more = row_count < rows.size() || row_count == kPageRowCount;
+  rows.resize(row_count);
+  return has_more;
 }
 
 std::string encode_tables(std::span<const StatementResult> tables) {
@@ -248,6 +267,7 @@ Result<bool> write_backup(Database& database, BlobStore& store, const CatalogSta
   bool has_more = false;
   for (std::size_t index = 0; index < changes.size(); ++index) {
     const TableBackup& table = kTables[index];
+    has_more |= truncate_page(changes[index].rows);
     const std::string sql =
         fmt::format("UPDATE {} SET backup_stamp = $1 WHERE {}", table.name, compare_key(table, "=", 2));
     for (SqlRow& row : changes[index].rows) {
@@ -256,7 +276,6 @@ Result<bool> write_backup(Database& database, BlobStore& store, const CatalogSta
       parameters.insert(parameters.end(), key, row.end());
       row.erase(key, row.end());
     }
-    has_more |= changes[index].rows.size() == kPageRowCount;
   }
   if (!has_snapshot) {
     RETURN_IF_ERROR(write_snapshot(database, store, number, snapshot, results[LargeNames].rows));

@@ -16,6 +16,9 @@ constexpr int kClaimSequenceBits = 40;
 constexpr std::size_t kMaxStoreThreadCount = 8;
 /// The recovery of a complete catalog skips a store that needs longer for its epoch record.
 constexpr Duration kProbeTimeout = 3s;
+/// The value of catalog_state.loss_epoch once the current epoch is recovered.
+constexpr char kLossEpochSql[] =
+    "CASE WHEN epoch = 1 OR complete_history_id = get_history_id() THEN loss_epoch ELSE epoch END";
 
 Result<> import_store(Database& database, const CatalogLocation& location, const CatalogState& state,
                       std::size_t store_index) {
@@ -110,6 +113,11 @@ Result<> check_store(Database& database, BlobStore& store, const StoreRow& row, 
                           {identity.index}},
                          {"SELECT node_id, session_id, nonce, last_entry FROM sessions WHERE store_id = $1"
                           " AND state <> 'closed' AND state = 'fenced' AND last_entry > 0 ORDER BY session_id LIMIT 2",
+                          {identity.index}},
+                         // A restore can remove only the closure of a recent session without a batch.
+                         {"SELECT node_id, session_id, nonce, last_entry FROM (SELECT * FROM sessions"
+                          " WHERE store_id = $1 AND last_entry > 0 ORDER BY update_number DESC LIMIT 8) AS recent"
+                          " WHERE last_batch_entry = 0 ORDER BY update_number DESC LIMIT 1",
                           {identity.index}}}));
   const StoreIdentity& stored_identity = record->stores[identity.index].identity;
   if (record->epoch >= row.adoption_epoch && stored_identity != identity &&
@@ -148,9 +156,14 @@ Result<> check_store(Database& database, BlobStore& store, const StoreRow& row, 
 
 Result<> record_epoch(Database& database, const CatalogLocation& location, const CatalogState& state,
                       std::size_t store_index) {
-  ASSIGN_OR_RETURN(const auto rows, database.read_rows({"SELECT nonce FROM epochs WHERE epoch = $1", {state.epoch}}));
+  ASSIGN_OR_RETURN(
+      const auto rows,
+      database.read_rows(
+          {fmt::format("SELECT nonce, (SELECT {} FROM catalog_state) FROM epochs WHERE epoch = $1", kLossEpochSql),
+           {state.epoch}}));
   if (rows.empty()) return make_error(ErrorCode::Unavailable, "the catalog has lost epoch {}", state.epoch);
-  const EpochRecord record{state.epoch, rows[0][0].get_unsigned(), state.stores, store_index};
+  const EpochRecord record{state.epoch, rows[0][0].get_unsigned(), state.stores, store_index,
+                           rows[0][1].get_unsigned()};
   const bool may_create = state.stores[store_index].recorded_epoch == 0;
   RETURN_IF_ERROR(write_epoch_record(*location.store, record, get_catalog_pointer(database, location), may_create));
   return write_in_epoch(database, state.epoch,
@@ -346,7 +359,8 @@ Result<> Recovery::start_epoch(const CatalogState& state, std::uint64_t epoch, S
        {"INSERT INTO epochs VALUES ($1, $2)", {epoch, random_()}},
        {"UPDATE sessions SET state = 'fenced' WHERE state <> 'closed'"},
        {"INSERT INTO cursor_limits SELECT tenant, $1,"
-        " (SELECT COALESCE(MAX(sequence), 0) FROM releases WHERE releases.tenant = tenants.tenant) FROM tenants",
+        " (SELECT COALESCE(MAX(sequence), 0) FROM releases WHERE releases.tenant = tenants.tenant) FROM tenants"
+        " WHERE TRUE ON CONFLICT DO NOTHING",
         {epoch}}});
   for (const StoreRow& row : state.stores) statements.push_back(make_store_update(row));
   const TransactionResult results = database_.run_write(statements);
@@ -368,8 +382,9 @@ Result<> Recovery::finish_epoch(const CatalogState& state, BatchResults results)
   if (!state.is_complete) RETURN_IF_ERROR(restore_operations(database_, locations_, state));
   return write_in_epoch(
       database_, state.epoch,
-      {{"UPDATE catalog_state SET is_recovered = 1, complete_history_id = get_history_id(), loss_epoch ="
-        " CASE WHEN epoch = 1 OR complete_history_id = get_history_id() THEN loss_epoch ELSE epoch END"}});
+      {{fmt::format(
+          "UPDATE catalog_state SET is_recovered = 1, complete_history_id = get_history_id(), loss_epoch = {}",
+          kLossEpochSql)}});
 }
 
 BatchResults Recovery::check_stores(const CatalogState& state, const KnownStores& heads, bool has_timeout) {

@@ -27,7 +27,16 @@ Result<std::optional<std::string>> FileDelivery::deliver_file(DeliveryRow& deliv
     return std::nullopt;
   }
   if (Destination* const destination = targets_.destination) {
-    ASSIGN_OR_RETURN(const bool is_copied, copy_file(delivery));
+    // A restore can lose a copy's handle and renumber its row, which hides the copy from discard_stale_copies().
+    const auto handles =
+        delivery.precedes_loss ? destination->list_copies(get_copy_tag(record)) : std::vector<std::string>();
+    ASSIGN_OR_RETURN(bool is_copied, copy_file(delivery));
+    if (is_copied && !handles.empty()) {
+      // The update proves that no copy in the earlier listing belongs to a later --again.
+      ASSIGN_OR_RETURN(is_copied, table_.set_state(delivery, DeliveryState::Published, delivery.copy));
+      for (const std::string& handle : is_copied ? handles : std::vector<std::string>())
+        RETURN_IF_ERROR(destination->discard_copy({}, handle));
+    }
     if (is_copied && !delivery.copy.handle.empty() && delivery.copy.destination == destination->get_location())
       destination->remove_tombstone(delivery.copy.handle);
     destination->close_copies(get_copy_tag(record));

@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest-spi.h>
 
+#include "ground/queries/release_source.hpp"
 #include "testbed/fault_trials/file_tree.hpp"
 #include "tests/ground/catalog/catalog_site.hpp"
 
@@ -156,6 +157,69 @@ TEST(CatalogStoreTest, RestartedCatalogThatAStoreShowsToBeSupersededSkipsNoStore
   EXPECT_FALSE(former_node->get_guard().check_store(1));
   EXPECT_THAT(describe_result(former_node->get_guard().check_catalog()), HasSubstr("later state"));
   EXPECT_FALSE(make_small_file(1).deliver_file(*former_node));
+}
+
+TEST(CatalogStoreTest, RestoreThatRemovesOnlyTheClosureOfAnEmptySessionIsReported) {
+  CatalogSite site("d", 1);
+  // The node dies between the start of its session and its first entry.
+  EXPECT_FALSE(make_small_file(0).deliver_file(*site.start_process({[&] {
+    return site.catalog.get_database().read_rows({"SELECT 1 FROM sessions"}).value_or(std::vector<SqlRow>()).empty();
+  }})));
+  site.catalog.restart_server();
+  std::optional<FileTree> backup;
+  const auto store = site.start_process({[&] {
+    if (!backup && site.count_rows("stores WHERE recorded_epoch = 2") > 0)
+      backup = read_tree(*site.observer, "store-0");
+    return true;
+  }});
+  require_value(store->get_guard().check_catalog());
+  require_value(store->get_guard().check_store(0));
+  ASSERT_EQ(site.count_rows("sessions WHERE state = 'closed' AND last_entry > 0 AND last_batch_entry = 0"), 1);
+  replace_directory(site, "store-0", backup.value());
+  EXPECT_THAT(describe_result(store->get_guard().check_store(0)), testing::StartsWith("conflict"));
+}
+
+/// Lists two of six releases, restores a backup with all six, and returns the file IDs of both listings.
+std::vector<std::string> list_releases_across_a_restore(bool restores_older_backup_first) {
+  CatalogSite site("d", 1);
+  const std::unique_ptr<CatalogStore> stores[] = {site.start_process(), site.start_process()};
+  require_value(stores[0]->get_guard().check_catalog());
+  SimulatedDisk older_backup = site.catalog.take_snapshot();
+  // An import numbers these releases by session, which is another order.
+  for (int number = 0; number < 6; ++number) require_value(make_small_file(number).deliver_file(*stores[number % 2]));
+  SimulatedDisk newer_backup = site.catalog.take_snapshot();
+  restores_older_backup_first ? site.catalog.restore_snapshot(std::move(older_backup)) : site.catalog.restart_server();
+  require_value(site.start_process()->get_guard().check_catalog());
+
+  std::vector<std::string> file_ids;
+  ReleaseQuery query{{"acme"}, ReleaseOrder::Log};
+  const auto read_page = [&](std::size_t max_count) {
+    const auto open_store = [&](const std::string& location) {
+      return Result<std::unique_ptr<BlobStore>>(open_directory_blob_store(*site.observer, location, {}));
+    };
+    OpenCatalog catalog{.database = site.catalog.connect(), .stores = StoreSet(open_store)};
+    query.max_count = max_count;
+    const ReleasePage page = require_value(read_release_page(require_value(catalog.start_query()), query));
+    for (const ListedRelease& release : page.releases) file_ids.push_back(release.record.key.file.file_id);
+    query.cursor = page.cursor;
+  };
+  read_page(2);
+  site.catalog.restore_snapshot(std::move(newer_backup));
+  const auto store = site.start_process();
+  require_value(store->get_guard().adopt_stores(std::nullopt, /*may_create=*/false));
+  require_value(store->get_guard().check_catalog());
+  read_page(10);
+  return file_ids;
+}
+
+TEST(CatalogStoreTest, CursorSkipsNoReleaseIfANewerBackupReplacesAnOlderOne) {
+  EXPECT_THAT(list_releases_across_a_restore(/*restores_older_backup_first=*/true),
+              testing::IsSupersetOf({"0", "1", "2", "3", "4", "5"}));
+}
+
+TEST(CatalogStoreTest, CursorRepeatsNoReleaseThatTheOnlyRestoredBackupHas) {
+  EXPECT_THAT(list_releases_across_a_restore(/*restores_older_backup_first=*/false),
+              ElementsAre("0", "1", "2", "3", "4", "5"));
 }
 
 TEST(CatalogStoreTest, AdoptionOfAnUnusedStoreInPlaceOfTheFleetsNeedsCreate) {

@@ -229,6 +229,28 @@ TEST_P(DeliverySchedulerTest, RestoresAddNoCopyButEqualFilesEachGetOne) {
   EXPECT_THAT(taken_contents, ElementsAre("different", "same", "same"));
 }
 
+TEST_P(DeliverySchedulerTest, RestoreThatRenumbersTheLogLeavesNoStagedCopy) {
+  bool has_crashed = true;
+  for (int write_count = 0; has_crashed; ++write_count) {
+    SCOPED_TRACE(write_count);
+    tenant = fmt::format("tenant-{}", write_count);
+    taken_contents.clear();
+    add_file("a", "scene");
+    const auto database = std::make_shared<CrashingDatabase>(*catalog.database);
+    database->remaining_count = write_count;
+    std::ignore = run_process(database);
+    has_crashed = database->has_crashed();
+    catalog.run_write({{"DELETE FROM deliveries"},
+                       {"DELETE FROM delivery_tenants"},
+                       {"UPDATE releases SET sequence = 2 WHERE tenant = $1", {tenant}}});
+    catalog.start_epoch();
+    require_value(run_process(catalog.database));
+    take_files();
+    ASSERT_THAT(taken_contents, ElementsAre("a"));
+    ASSERT_TRUE(std::filesystem::is_empty(inbox));
+  }
+}
+
 TEST_P(DeliverySchedulerTest, EmptyMountPointOfStoreSkipsNoRemoval) {
   add_file("scene", "scene");
   require_value(run_process(catalog.database));
