@@ -167,20 +167,38 @@ Result<> create_areas(BlobStore& store, std::initializer_list<std::string> areas
   return {};
 }
 
+/// Calls `visit` concurrently for each index below `count`, and starts no further call after a failure.
+Result<> visit_documents(BlobStore& store, std::size_t count, const std::function<Result<>(std::size_t)>& visit) {
+  constexpr std::size_t kMaxThreadCount = 16;
+  std::atomic<bool> has_failed = false;
+  const auto visit_unless_failed = [&](std::size_t index) {
+    Result<> result = has_failed ? Result<>() : visit(index);
+    if (!result) has_failed = true;
+    return result;
+  };
+  return run_in_parallel(count, visit_unless_failed, std::min(kMaxThreadCount, store.get_max_caller_count()))
+      .get_first_failure();
+}
+
 Result<> write_snapshot(Database& database, BlobStore& store, std::uint64_t number, const std::string& snapshot,
                         std::span<const SqlRow> large_names) {
   RETURN_IF_ERROR(create_areas(store, {kSnapshotArea, kDocumentArea}));
   ASSIGN_OR_RETURN(const auto stored_hashes, store.list_entries(kDocumentArea));
   std::set<std::string> unused_hashes(stored_hashes.begin(), stored_hashes.end());
+  std::vector<SqlRow> new_names;
   for (const SqlRow& name : large_names) {
-    const std::string hash = compute_document_hash(name);
-    if (unused_hashes.erase(hash) > 0) continue;
+    if (unused_hashes.erase(compute_document_hash(name)) == 0) new_names.push_back(name);
+  }
+  const auto write_document = [&](std::size_t index) -> Result<> {
+    const SqlRow& name = new_names[index];
     ASSIGN_OR_RETURN(const auto document,
                      database.run_read({{"SELECT name, body FROM documents WHERE name = $1", name}}));
     if (document[0].rows.empty())
       return make_error(ErrorCode::Unavailable, "{} has just been removed", name[0].get_text());
-    RETURN_IF_ERROR(store.replace_record(fmt::format("{}/{}", kDocumentArea, hash), encode_tables(document)));
-  }
+    return store.replace_record(fmt::format("{}/{}", kDocumentArea, compute_document_hash(name)),
+                                encode_tables(document));
+  };
+  RETURN_IF_ERROR(visit_documents(store, new_names.size(), write_document));
   RETURN_IF_ERROR(store.create_record(fmt::format("{}/{}", kSnapshotArea, number), snapshot));
   ASSIGN_OR_RETURN(const auto numbers, list_numbers(store, kSnapshotArea));
   if (numbers.upper_bound(number) != numbers.end()) return {};
@@ -323,11 +341,15 @@ Result<Statements> read_snapshot_statements(const StoredRecord& record) {
   ASSIGN_OR_RETURN(StatementResults tables, read_tables(*record.store, record.key, SnapshotTableCount));
   Statements statements{{fmt::format("DELETE FROM documents WHERE {}", kIsSaved)}};
   for (SqlRow& row : tables[Documents].rows) statements.push_back({kDocumentInsertion, std::move(row)});
-  for (const SqlRow& name : tables[LargeNames].rows) {
-    const auto document =
-        read_tables(*record.store, fmt::format("{}/{}", kDocumentArea, compute_document_hash(name)), 1);
-    RETURN_IF_ERROR(document);
-    for (const SqlRow& row : document->front().rows) statements.push_back({kDocumentInsertion, row});
+  std::vector<StatementResults> documents(tables[LargeNames].rows.size());
+  const auto read_document = [&](std::size_t index) -> Result<> {
+    const std::string hash = compute_document_hash(tables[LargeNames].rows[index]);
+    ASSIGN_OR_RETURN(documents[index], read_tables(*record.store, fmt::format("{}/{}", kDocumentArea, hash), 1));
+    return {};
+  };
+  RETURN_IF_ERROR(visit_documents(*record.store, documents.size(), read_document));
+  for (StatementResults& document : documents) {
+    for (SqlRow& row : document.front().rows) statements.push_back({kDocumentInsertion, std::move(row)});
   }
   for (SqlRow& row : tables[DeliveryTenants].rows) {
     // A delivery that had started passes the whole log again, and skips the releases that have a row.
