@@ -104,15 +104,25 @@ The trials of e2576d3a never restored the deliveries' or commands' records, so n
 
 Staging a blocked tenant's small files as uploads would send them once. It was not built, because their separate syncs would delay the other tenants' files in the same batch.
 
+## 30,000 further seeds
+
+At b9bfae02, 29,991 of 30,000 seeds from 8000001 passed. No failure lost or repeated a file. Two further faults came from reading. Each fault has a test that failed before its fix.
+
+| Fault | Found by | Fix |
+| --- | --- | --- |
+| A restore lost a staged copy's handle and renumbered its row, so the copy stayed in the destination | Seeds 8000151, 8001213, 8003730, 8015782, 8016560 | The delivery of a release from before a loss discards the other copies with its tag |
+| No node reported a restored store that lacked only the closure of a session without a batch | Seeds 7001053, 8000313, 8007248, 8009111, 8011371 | `check_store` checks the latest such session among eight. My first fix checked only the latest session, and a later batch hid the closure in 8000313 |
+| **A cursor skipped releases** if a newer backup replaced an older one whose import had numbered them differently. The epoch's nonce does not help, because the adoption copies it | `CursorSkipsNoReleaseIfANewerBackupReplacesAnOlderOne` | An epoch record has its catalog's `loss_epoch`. If that follows the adopted catalog's epoch, cursors start again. Restarting them after every adoption would repeat the whole log after an ordinary restore |
+| **A rebuild from a bucket failed** with 4,200 unsaved entitlements or waiting uploads of 16 KiB each, whose record exceeded 64 MiB | `test_bucket_keeps_small_rows_whose_total_exceeds_the_limit_of_one_response` | A record takes about 8 MiB of each table. Above 16 MiB in total, small uploads get records of their own. With 16 threads for those, the test took 29 s instead of 102 s, in one run each on a busy machine |
+
 ## What remains
 
 1. The ground could tell a satellite at once that it has lost a command. No trial adds or retires a store.
-2. After an adoption, a cursor that is older than the store's last epoch repeats the whole log, because that epoch has no `cursor_limits`. By reading, a cursor could skip releases
-   if a newer backup is restored after an older one was in use. The trial restores only its latest backup.
+2. After an adoption, a cursor that is older than the store's last epoch repeats the whole log, because that epoch has no `cursor_limits`. The trial restores only its latest backup.
 3. `DeliveryStore` and `RecordStore` each have one implementation. They remain because they keep SQL out of `transfer/ground` and the command code, but `list_tenants`, `list_file_ids` and
    `remove_release` serve only tests and the emulator. `LedgerRecord::log_position` is read by nobody.
 4. `test_ground_node_without_a_store_relays_the_files_of_a_station_that_reaches_no_other` timed out once under load, and has passed 20 times since. The cause is unknown. Its teardown takes 20 s.
 5. `TransferNetwork` cannot suspend a call in the middle, so no test shows a commit that hangs in one store beside a working one.
 6. Trace the repairs at the start of two regions.
-7. At a2b7c0c4, 1,499 of 1,500 new seeds from 7000001 pass. In seed 7001053, a restored store lacks only the seals and closures of two sessions without a batch. `check_store` skips such sessions,
-   while `is_detectable` requires a report. No file is affected. Check them in `check_store`, or show that the checker is wrong.
+7. `check_store` checks one session without a batch, among the latest eight. A restore that removes only an older closure is not reported, and affects no file.
+8. The log's small entries still share one snapshot, and the backup reads up to 10,000 changed rows before it truncates them to 8 MiB.
