@@ -50,6 +50,10 @@ A default SQLite file serves one machine. A node therefore refuses to migrate a 
 | All four versions write two stores in turn and are killed under load, with packs, `--remove-after`, and file IDs such as `a`, `a.json` and `a.finished` | 604 files, directories and MinIO | Equal manifests, and each file is delivered once |
 | Released ground nodes that run or are paused, under load | 14 cases | At first, 10 of 32 runs left an unresolved file: the node published between my classification and my rename. The rename now comes first. With only `format` and the identity replaced, all 14 fail |
 
+The test of all four versions failed once on MinIO: the catalog did not open in 120 s, and the test did not yet print the node's faults. 24 repetitions passed, as did 156 dry runs after random kills of 0.3.0.
+Aborting PUTs directly showed that MinIO can keep an empty directory (7 of 300 new keys), and then lists its parent as a prefix without objects. The migration took the prefix `staging/TENANT` for an upload, asked for the key
+`objects/TENANT/.`, and got HTTP 400 at each retry, after the fence. It now skips such a prefix, and `test_listed_prefix_without_objects_does_not_stop_the_migration` failed before. That explains the symptom, but no log proves that it was this run's cause.
+
 ## Measurements
 
 `benchmarks/releases/measure_migration.py`, with one tenant, files of 1 kB and every manifest compared. One run each, on 32 cores that other programs kept at a load of 45 to 95.

@@ -98,7 +98,11 @@ class LegacySite:
             stores = self.ground.send_request("GET", "/v1/stores").json["stores"]
             return all(store["id"] and not store["fault"] for store in stores)
 
-        wait_until(is_open)
+        try:
+            wait_until(is_open)
+        except AssertionError as error:
+            log = self.ground.log_path.read_text()[-4000:]
+            raise AssertionError(f"the catalog is not open; faults: {self.ground.get_faults()}\n{log}") from error
 
     def upgrade_nodes(self) -> None:
         self.start_upgraded_nodes()

@@ -8,6 +8,7 @@ import subprocess
 import pytest
 from legacy_site import COMMITS, create_site, get_released_binary
 from local_fleet import TENANT, wait_until
+from minio_server import BUCKET
 from test_migration import list_manifests
 
 FILE_COUNT = 150
@@ -103,3 +104,18 @@ def test_product_and_cursor_continue_across_the_batches_of_the_migration(backend
         assert site.list_ids("--cursor", "cursor") == site.deliver_files() == ["later"]
         site.send_file("new", *options)
         assert site.deliver_files() == ["new", "orbit completed"]
+
+
+@pytest.mark.parametrize("area", ["staging", "ledger", "log", "history", "deliveries", "commands"])
+def test_listed_prefix_without_objects_does_not_stop_the_migration(area):
+    """A PUT whose client is killed can leave an empty directory in MinIO, which then lists the parent as a prefix."""
+    with create_site(COMMITS[-1], "s3") as site:
+        site.release_files("scene")
+        site.stop_nodes()
+        (site.directory / "minio" / BUCKET / "store/.crossflow" / area / TENANT / "large.1").mkdir(parents=True)
+        listing = site.minio.send_request(f"{BUCKET}?delimiter=%2F&prefix=store%2F.crossflow%2F{area}%2F")
+        assert f"<Prefix>store/.crossflow/{area}/{TENANT}/</Prefix>" in listing
+        site.migrate_stores()
+        site.upgrade_nodes()
+        site.release_files("later")
+        assert site.deliver_files() == ["later", "scene"]

@@ -352,6 +352,8 @@ class Migration {
       take_field(key, '/');
       const std::string tenant(take_field(key, '/'));
       const std::size_t separator = key.rfind('.');
+      // After an aborted PUT, MinIO can list the prefix staging/TENANT although it has no object.
+      if (separator == std::string_view::npos) continue;
       const Attempt attempt{{tenant, std::string(key.substr(0, separator))}, std::string(key.substr(separator + 1))};
       RETURN_IF_ERROR(store.get_blobs().remove_upload(attempt, /*has_lost=*/false));
     }
