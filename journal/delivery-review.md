@@ -57,6 +57,10 @@ A tenant gets 4 instead of 1 or an empty list for a name without a grant, and 1 
 That test failed once in nine runs. In 56 further kills, one file was left with neither its upload nor its object, apparently because MinIO drops both if the client disconnects during the completion.
 The command then asks for `--again`, as the manual says and as in 0.3.0. The test now accepts that message, and no other, for up to three files, and then makes the same assertions.
 
+That explanation was incomplete. With 14 copies of the test at once, 6 of 56 runs ended with **a second object under `by-id/`.** The likely sequence: MinIO still executes the killed process's completion, and refuses that of the next process.
+That process finds no object yet, and selects a path again, by when the first path is occupied. A refused copy's path is now compared with the release whenever another path is selected. After that, 56 of 56 runs passed,
+and `test_object_that_appears_after_its_refused_completion_is_not_repeated` forces the sequence. A refusal during `--again` can still repeat the object, because the row cannot tell that copy from the one that it repeats.
+
 ## What remains
 
 1. The log has neither cancellations nor later losses. A tenant that is granted while no ground node runs gets 4 until one starts; `tenant grant` could export the log itself.

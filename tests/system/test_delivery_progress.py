@@ -4,6 +4,7 @@ import base64
 import io
 import json
 import os
+import re
 import signal
 import subprocess
 import time
@@ -172,6 +173,20 @@ def test_file_that_is_taken_after_a_crash_in_its_publication_needs_no_operator(s
     trace_delivery(site, "-P", site.inbox / "orbit", "-e", "trace=fsync", "-e", "inject=fsync:signal=KILL")
     (site.inbox / "orbit/scene").unlink()
     assert site.run_releases("deliver", "--to", "inbox") == ["scene"] and read_tree(site.inbox) == {}
+
+
+def test_object_that_appears_after_its_refused_completion_is_not_repeated(site, proxy):
+    """As when the bucket is still executing the completion of a killed process."""
+    def refuse_completion(request):
+        if request.command == "DELETE" and "uploadId" in request.path:
+            proxy.select_error = lambda request: None
+            proxy.minio.send_request(f"{BUCKET}/scene", "--request", "PUT", "--data-binary", "pixels")
+        return request.command == "POST" and "uploadId" in request.path and (400, "InvalidPart")
+
+    site.send_file("scene", content="pixels")
+    proxy.select_error = refuse_completion
+    assert site.run_releases("deliver", "--to", f"s3://{BUCKET}") == ["scene"]
+    assert re.findall("<Key>(.*?)</Key>", proxy.minio.send_request(f"{BUCKET}?list-type=2")) == ["scene"]
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a taken object and a lost upload leave the same state")

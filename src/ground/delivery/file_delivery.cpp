@@ -14,6 +14,11 @@ constexpr int kMaxCopyCount = 4;
 /// The tag of a staged copy ends with the sequence number of its row.
 constexpr std::size_t kSequenceDigitCount = 12;
 
+/// A handle with a second line belongs to a complete copy that was refused or is to be repeated.
+bool is_complete(const DeliveryCopy& copy) {
+  return !copy.handle.empty() && copy.handle.find('\n') < copy.handle.size() - 1;
+}
+
 }  // namespace
 
 Result<std::optional<std::string>> FileDelivery::deliver_file(DeliveryRow& delivery) {
@@ -115,13 +120,17 @@ Result<bool> FileDelivery::copy_file(DeliveryRow& delivery) {
 
 Result<std::optional<DeliveryCopy>> FileDelivery::find_earlier_copy(const DeliveryRow& delivery,
                                                                     const Result<PathReservation>& free_path) const {
+  Destination& destination = *targets_.destination;
+  // A bucket can refuse a completion because it is still executing that of a killed process.
+  const bool is_refused =
+      destination.can_resume() && is_complete(delivery.copy) && delivery.copy.destination == destination.get_location();
   // Otherwise a file with the same name and content is another release, or the copy that --again should repeat.
-  if (!delivery.precedes_loss || delivery.repetition_count > 0) return std::nullopt;
+  if (!(delivery.precedes_loss || is_refused) || delivery.repetition_count > 0) return std::nullopt;
   if (!free_path && free_path.error().code != ErrorCode::NotFound && free_path.error().code != ErrorCode::Conflict)
     return std::nullopt;
-  Destination& destination = *targets_.destination;
   for (const std::string& path : list_candidate_paths(delivery.release.record)) {
     if (free_path && path == **free_path) continue;  // The tenant may have freed it after a copy to a later path.
+    if (!delivery.precedes_loss && path != delivery.copy.path) continue;
     ASSIGN_OR_RETURN(const bool has_copy, destination.has_content(path, *delivery.release.record.release));
     if (has_copy) return DeliveryCopy{destination.get_location(), path};
   }
@@ -133,9 +142,7 @@ Result<bool> FileDelivery::stage_copy(DeliveryRow& delivery, const std::string& 
   const LedgerRecord& record = delivery.release.record;
   DeliveryCopy copy{destination.get_location(), path};
   const DeliveryCopy earlier_copy = delivery.copy;
-  // A handle with a second line belongs to a complete copy that was refused or is to be repeated.
-  const bool is_incomplete =
-      !earlier_copy.handle.empty() && earlier_copy.handle.find('\n') >= earlier_copy.handle.size() - 1;
+  const bool is_incomplete = !earlier_copy.handle.empty() && !is_complete(earlier_copy);
   if (destination.can_resume() && is_incomplete && earlier_copy.get_location() == copy.get_location()) {
     copy = earlier_copy;
   } else {
