@@ -29,6 +29,9 @@ def run_sql(fleet: LocalFleet, sql: str, postgres_sql: str | None = None) -> lis
 
 
 def read_documents(fleet: LocalFleet, prefix: str) -> list[bytes]:
+    """Waits for the schema, which a new ground node creates after it has opened its API."""
+    wait_until(lambda: run_sql(fleet, "SELECT 1 FROM sqlite_schema WHERE name = 'documents'",
+                               "SELECT 1 FROM pg_tables WHERE tablename = 'documents'"))
     source = f"FROM documents WHERE name LIKE '{prefix}%' ORDER BY name"
     rows = run_sql(fleet, f"SELECT hex(body) {source}", f"SELECT encode(body, 'hex') {source}")
     return list(map(bytes.fromhex, rows))
