@@ -180,6 +180,17 @@ class SpoolSender final : public Sender, private TransferListener {
                                                              std::size_t max_count) const override {
     return table_.search_transfers(tenant, text, max_count);
   }
+  [[nodiscard]] std::vector<TransferStatus> list_started_transfers(std::size_t max_count) const override {
+    std::multimap<std::uint64_t, const Transfer*> started;
+    for (const auto& [sequence, transfer] : open_transfers_) {
+      const std::uint64_t sent_bytes = transfer->file->get_sent_bytes();
+      if (sent_bytes > 0 && !transfer->is_upload()) started.emplace(sent_bytes, transfer);
+      if (started.size() > max_count) started.erase(started.begin());
+    }
+    std::vector<TransferStatus> statuses;
+    for (const auto& [sent_bytes, transfer] : started) statuses.push_back(transfer->get_status());
+    return statuses;
+  }
 
   void cancel_transfer(const TransferKey& key, ChangeCallback callback, TimePoint now) override {
     add_client_change(key, std::move(callback), now, request_cancellation);
@@ -216,6 +227,9 @@ class SpoolSender final : public Sender, private TransferListener {
   }
 
   void set_state_listener(StateListener listener) override { state_listener_ = std::move(listener); }
+  void set_record_listener(std::function<void(const SpoolRecord&)> listener) override {
+    record_listener_ = std::move(listener);
+  }
   void set_stream_sealer(std::shared_ptr<const StreamSealer> sealer, TimePoint now) override {
     context_.sealer = std::move(sealer);
     for (const auto& [sequence, transfer] : std::map(open_transfers_)) {
@@ -454,7 +468,7 @@ class SpoolSender final : public Sender, private TransferListener {
     // Only a cancellation can overrule a pending outcome.
     if (state == SpoolState::Cancelling && transfer.phase == Committing) set_phase(transfer, Sending);
     on_changed(transfer, now);
-    if (state == previous_state) return;
+    if (state == previous_state) return record_listener_(transfer.record);
     const bool is_replaced = transfer.record.status.failure_reason == kReplacedReason;
     if (is_in_progress(previous_state)) --context_.counters.open_transfers;
     if (!is_replaced) count_state_change(transfer.record);
@@ -476,6 +490,7 @@ class SpoolSender final : public Sender, private TransferListener {
 
   void index_transfer(Transfer& transfer, TimePoint now) {
     for (Transfer* marker : dependencies_.update_transfer(transfer)) on_changed(*marker, now);
+    record_listener_(transfer.record);
     table_.index_transfer(transfer);
     context_.counters.undeliverable_transfers = table_.count_undeliverable_transfers();
   }
@@ -601,6 +616,7 @@ class SpoolSender final : public Sender, private TransferListener {
   SpoolUpdater updater_;
   StatusExchange exchange_;
   StateListener state_listener_;
+  std::function<void(const SpoolRecord&)> record_listener_ = [](const SpoolRecord&) {};
 
   std::map<std::string, std::size_t> flow_indices_;  ///< By tenant.
   std::deque<Flow> flows_;

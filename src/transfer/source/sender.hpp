@@ -92,6 +92,8 @@ class Sender : public FlowSource {
   /// any ASCII letter case. An empty `tenant` selects all. It may scan every such transfer.
   [[nodiscard]] virtual std::vector<TransferStatus> search_transfers(std::string_view tenant, std::string_view text,
                                                                      std::size_t max_count) const = 0;
+  /// Returns the `max_count` unfinished transfers that have sent the most bytes.
+  [[nodiscard]] virtual std::vector<TransferStatus> list_started_transfers(std::size_t max_count) const = 0;
 
   /// Enters the state Cancelling. For a transfer in the state Conflict or Failed, this is how the kept copy is deleted.
   virtual void cancel_transfer(const TransferKey& key, ChangeCallback callback, TimePoint now) = 0;
@@ -105,6 +107,8 @@ class Sender : public FlowSource {
 
   /// `listener` runs each time a transfer enters a final state, after that state is durable.
   virtual void set_state_listener(StateListener listener) = 0;
+  /// `listener` runs for each new record, and after each durable change of one. It must not call the sender.
+  virtual void set_record_listener(std::function<void(const SpoolRecord&)> listener) = 0;
   /// Encrypts each stream of which nothing has left yet.
   virtual void set_stream_sealer(std::shared_ptr<const StreamSealer> sealer, TimePoint now) = 0;
   /// Returns the unverified stream keys of the latest reply, or an empty string.
