@@ -37,6 +37,19 @@ void open_packet(benchmark::State& state, CipherBackend backend) {
 BENCHMARK_CAPTURE(open_packet, fastest, CipherBackend::Fastest)->Arg(1444)->Arg(8944);
 BENCHMARK_CAPTURE(open_packet, portable, CipherBackend::Portable)->Arg(1444)->Arg(8944);
 
+/// A packet of ciphertext at MTU 1500, whose symbol is the associated data.
+void authenticate_symbol(benchmark::State& state, CipherBackend backend) {
+  const auto cipher = make_packet_cipher({}, backend);
+  const Bytes symbol(1408);
+  const Bytes header(43);
+  Bytes sealed(header.size() + kPacketTagBytes);
+  std::uint64_t packet_number = 0;
+  for (auto _ : state) cipher->seal(packet_number++, symbol, header, sealed.data());
+}
+BENCHMARK_CAPTURE(authenticate_symbol, fastest, CipherBackend::Fastest);
+BENCHMARK_CAPTURE(authenticate_symbol, vaes, CipherBackend::Vaes);
+BENCHMARK_CAPTURE(authenticate_symbol, portable, CipherBackend::Portable);
+
 /// A generation of 64 symbols at MTU 1500, in the cache.
 void encrypt_and_decrypt_generation(benchmark::State& state) {
   std::vector<Bytes> symbols(64, Bytes(1408));

@@ -12,6 +12,7 @@
 #include <optional>
 
 #include "base/core/error.hpp"
+#include "base/crypto/vaes_gcm.hpp"
 
 #ifdef __x86_64__
 #define NO_COMPAT_IMB_API_053  // The old names collide with OpenSSL's.
@@ -188,13 +189,16 @@ class IpsecMbCipher final : public PacketCipher {
 NumberedKey::~NumberedKey() { OPENSSL_cleanse(&key, sizeof key); }
 
 CipherBackend get_default_cipher_backend() {
-  const char* const value = std::getenv("CROSSFLOW_PORTABLE");
+  static const char* const value = std::getenv("CROSSFLOW_PORTABLE");
   return value != nullptr && std::string_view(value) == "1" ? CipherBackend::Portable : CipherBackend::Fastest;
 }
 
 std::unique_ptr<PacketCipher> make_packet_cipher(const PacketKey& key, [[maybe_unused]] CipherBackend backend) {
 #ifdef __x86_64__
-  if (backend == CipherBackend::Fastest) {
+  if (backend != CipherBackend::Portable) {
+    if (backend == CipherBackend::Vaes || !__builtin_cpu_supports("avx512f")) {
+      if (std::unique_ptr<PacketCipher> cipher = make_vaes_cipher(key)) return cipher;
+    }
     static const std::optional<GcmFunctions> functions = select_gcm_functions();
     if (functions) return std::make_unique<IpsecMbCipher>(key, *functions);
   }

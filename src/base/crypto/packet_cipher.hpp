@@ -52,7 +52,8 @@ class PacketCipher {
 };
 
 enum class CipherBackend : std::uint8_t {
-  Fastest,  ///< intel-ipsec-mb on x86-64 with AES-NI, otherwise OpenSSL.
+  Fastest,  ///< intel-ipsec-mb with AVX-512, otherwise as Vaes.
+  Vaes,     ///< vaes_gcm.hpp if the processor supports it, else intel-ipsec-mb on x86-64 with AES-NI, else OpenSSL.
   Portable  ///< OpenSSL.
 };
 
@@ -60,7 +61,7 @@ enum class CipherBackend : std::uint8_t {
 /// x86-64, at several times the CPU cost: set it only to measure or test that path (journal/link-security.md).
 CipherBackend get_default_cipher_backend();
 
-/// Returns AES-256-GCM. Both backends produce the same bytes.
+/// Returns AES-256-GCM. All backends produce the same bytes.
 std::unique_ptr<PacketCipher> make_packet_cipher(const PacketKey& key,
                                                  CipherBackend backend = get_default_cipher_backend());
 

@@ -72,11 +72,11 @@ TEST(Sha256Test, IncrementalDigestIsIndependentOfSplitAndRestartsAfterFinish) {
 
 TEST(SecureRandomTest, SeedsDiffer) { EXPECT_NE(draw_secure_seed(), draw_secure_seed()); }
 
+constexpr std::array kBackendNames{"Fastest", "Vaes", "Portable"};
 class PacketCipherTest : public testing::TestWithParam<CipherBackend> {};
-INSTANTIATE_TEST_SUITE_P(, PacketCipherTest, testing::Values(CipherBackend::Fastest, CipherBackend::Portable),
-                         [](const auto& test) {
-                           return test.param == CipherBackend::Fastest ? "Fastest" : "Portable";
-                         });
+INSTANTIATE_TEST_SUITE_P(, PacketCipherTest,
+                         testing::Values(CipherBackend::Fastest, CipherBackend::Vaes, CipherBackend::Portable),
+                         [](const auto& test) { return kBackendNames[test.index]; });
 
 // Test case 16 of McGrew and Viega, "The Galois/Counter Mode of Operation". Its nonce is cafebabefacedbaddecaf888.
 TEST_P(PacketCipherTest, MatchesGcmSpecificationVector) {
@@ -106,6 +106,24 @@ TEST_P(PacketCipherTest, AgreesWithPortableBackendAtEverySizeInPlace) {
     ASSERT_TRUE(cipher->open(size, associated, buffer, buffer.data())) << size;
     buffer.resize(size);
     ASSERT_EQ(buffer, plaintext) << size;
+  }
+}
+
+TEST_P(PacketCipherTest, AgreesWithPortableBackendForRandomKeysAndLongAssociatedData) {
+  Random random(1);
+  for (std::size_t size = 0; size <= 9300; size += size < 1500 ? 1 : 13) {
+    PacketKey key;
+    std::ranges::generate(key.key, std::ref(random));
+    std::ranges::generate(key.iv, std::ref(random));
+    const std::uint64_t number = random();
+    const Bytes associated = make_random_bytes(size, random());
+    const Bytes plaintext = make_random_bytes(random() % (size % 2 == 0 ? 100 : 9300), random());
+    const Bytes sealed = seal_packet(*make_packet_cipher(key, CipherBackend::Portable), number, associated, plaintext);
+    const auto cipher = make_packet_cipher(key, GetParam());
+    ASSERT_EQ(seal_packet(*cipher, number, associated, plaintext), sealed) << size;
+    Bytes output(plaintext.size());
+    ASSERT_TRUE(cipher->open(number, associated, sealed, output.data())) << size;
+    ASSERT_EQ(output, plaintext) << size;
   }
 }
 
