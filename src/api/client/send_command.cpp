@@ -179,8 +179,7 @@ class SendCommand {
     for (const TransferReport& member : members) {
       names.insert(member.status.name);
       earlier_member_ids_.insert(member.status.key.file_id);
-      if (member.status.state != TransferState::Cancelled)
-        member_ids_by_name_[member.status.name] = member.status.key.file_id;
+      if (!is_cancelled(member.status.state)) member_ids_by_name_[member.status.name] = member.status.key.file_id;
     }
     if (!members.empty()) file_count = members.back().status.product.file_count;
     if (file_count && names.size() > *file_count) {
@@ -202,18 +201,18 @@ class SendCommand {
   /// A replacement has the name of its original. The clock can step between them, so both count unless the original
   /// is cancelled.
   void expect_earlier_members(const std::vector<TransferReport>& members, const std::set<std::string>& own_names) {
-    const auto is_cancelled = [](const TransferStatus& status) {
-      return status.state == TransferState::Cancelling || status.state == TransferState::Cancelled;
+    const auto is_withdrawn = [](const TransferStatus& status) {
+      return status.state == TransferState::Cancelling || is_cancelled(status.state);
     };
     std::multimap<std::string_view, WallTime> accepted_times;
     for (const TransferReport& member : members) {
-      if (!is_cancelled(member.status)) accepted_times.emplace(member.status.name, member.status.accepted_time);
+      if (!is_withdrawn(member.status)) accepted_times.emplace(member.status.name, member.status.accepted_time);
     }
     for (const TransferReport& member : members) {
       const TransferStatus& status = member.status;
       const auto [first, last] = accepted_times.equal_range(status.name);
       const auto is_later = [&](const auto& entry) { return entry.second >= status.accepted_time; };
-      const bool is_replaced = is_cancelled(status) && std::any_of(first, last, is_later);
+      const bool is_replaced = is_withdrawn(status) && std::any_of(first, last, is_later);
       if (is_replaced || own_names.contains(status.name)) continue;
       tracker_->expect_transfer(status.key);
       handle_accepted({status, /*is_duplicate=*/true});

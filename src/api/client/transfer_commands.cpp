@@ -71,9 +71,7 @@ class TransferCommand {
     }
     // The open transfers and the node come last, where a terminal still shows them.
     std::ranges::sort(reports, {}, [](const TransferReport& report) {
-      const TransferState state = report.status.state;
-      return std::pair(state != TransferState::Acknowledged && state != TransferState::Cancelled,
-                       report.status.accepted_time);
+      return std::pair(!has_left_spool(report.status.state), report.status.accepted_time);
     });
     std::string table;
     for (const TransferReport& report : reports) table += format_transfer_row(report);
@@ -136,7 +134,7 @@ class TransferCommand {
   }
 
   static Result<> check_cancelled(const TransferStatus& status) {
-    if (status.state == TransferState::Cancelled) return {};
+    if (is_cancelled(status.state)) return {};
     return make_error(ErrorCode::Conflict, "transfer {}/{} reached the state {} before the cancellation",
                       status.key.tenant, status.key.file_id, to_string(status.state));
   }

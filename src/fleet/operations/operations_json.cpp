@@ -156,9 +156,7 @@ std::map<std::string_view, TenantTotals> sum_tenant_telemetry(const FleetSnapsho
       totals.sums.set_send_rate(totals.sums.send_rate() + tenant.send_rate());
     }
     for (const telemetry::TransferEntry& entry : node.details->transfers()) {
-      if (entry.state() == to_string(TransferState::Acknowledged) ||
-          entry.state() == to_string(TransferState::Cancelled))
-        continue;
+      if (parse_transfer_state(entry.state()).map(has_left_spool).value_or(false)) continue;
       std::optional<std::uint64_t>& oldest_time_s = tenants[entry.tenant()].oldest_open_time_s;
       oldest_time_s = std::min<std::uint64_t>(oldest_time_s.value_or(UINT64_MAX), entry.accepted_time_s());
     }

@@ -341,9 +341,10 @@ Result<DeliveryStatus> CatalogStore::get_status(const DeliveryKey& key, WallTime
   return DeliveryStatus{.record = std::move(record)};
 }
 
-Result<LedgerRecord> CatalogStore::cancel_file(const DeliveryKey& key) {
+Result<LedgerRecord> CatalogStore::cancel_file(const DeliveryKey& key, const Cancellation& cancellation) {
   RETURN_IF_ERROR(validate_file_key(key.file));
   Offer offer{.proposal = {{key}}};
+  ASSIGN_OR_RETURN(offer.proposal.record.cancellation, parse_cancellation(encode_cancellation(cancellation)));
   ASSIGN_OR_RETURN(LedgerRecord record, std::move(decide_offers({&offer, 1}, std::nullopt)[0]));
   std::ignore = uploads_.remove_decided_uploads(key.file);
   return record;

@@ -27,7 +27,7 @@ class CatalogStore final : public DeliveryStore {
   Result<DeliveryStatus> commit_file(const StagedFile& file, std::span<const Digest> segment_hashes,
                                      const ReleaseInfo& release, WallTime now) override;
   Result<DeliveryStatus> get_status(const DeliveryKey& key, WallTime now) override;
-  Result<LedgerRecord> cancel_file(const DeliveryKey& key) override;
+  Result<LedgerRecord> cancel_file(const DeliveryKey& key, const Cancellation& cancellation = {}) override;
   Result<> discard_upload(const DeliveryKey& upload_key) override;
   Result<std::size_t> collect_staging(WallTime now) override;
   [[nodiscard]] std::uint64_t get_closure_count() const override { return guard_.get_closure_count(); }

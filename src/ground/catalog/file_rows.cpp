@@ -38,7 +38,16 @@ Result<FileRow> parse_columns(const SqlRow& row) {
   file.outcome = static_cast<FileOutcome>(std::ranges::find(kOutcomeNames, row[2].get_text()) - kOutcomeNames);
   record.store_index = row[3].get_unsigned();
   ASSIGN_OR_RETURN(record.key.manifest_hash, to_digest(row[4].get_bytes()));
-  if (file.outcome == FileOutcome::Cancel) return validate_file_key(record.key.file).map([&] { return file; });
+  if (file.outcome == FileOutcome::Cancel) {
+    record.cancellation = {.name = row[6].get_text(),
+                           .size = row[7].get_unsigned(),
+                           .satellite = row[9].get_text(),
+                           .product = row[18].get_text(),
+                           .accept_time = parse_stored_time(row[10].get_integer()),
+                           .time = parse_stored_time(row[11].get_integer())};
+    ASSIGN_OR_RETURN(record.cancellation.reason, parse_cancellation_reason(row[17].get_text()));
+    return validate_file_key(record.key.file).map([&] { return file; });
+  }
   file.is_missing = row[15].get_integer() != 0;
   record.attempt_id = row[5].get_text();
   RETURN_IF_ERROR(validate_file_id(record.attempt_id));
@@ -87,12 +96,18 @@ Result<> validate_record(const LedgerRecord& record) {
 
 std::size_t FileInsertions::add_file(const LedgerRecord& record, FileOutcome outcome, const FileOrigin& origin,
                                      bool needs_claim) {
-  static const ReleaseInfo kCancellation;
   static const std::string kInsertion =
       "INSERT INTO files SELECT (SELECT COALESCE(MAX(file_number), 0) + 1 FROM files), $3, $4, $5, $6, $7, $8, $9, $10,"
-      " $1, $2, $11, $12, $13, $14, $15, $16, $17, $18, $19, $20 WHERE $21 = 0 OR EXISTS (SELECT 1 FROM claims"
-      " WHERE tenant = $1 AND file_id = $2 AND claim_number = $4 AND state <> 'revoked') ON CONFLICT DO NOTHING";
-  const ReleaseInfo& release = record.release ? *record.release : kCancellation;
+      " $1, $2, $11, $12, $13, $14, $15, $16, $17, $18, $19, $20, $22 WHERE $21 = 0 OR EXISTS (SELECT 1"
+      " FROM claims WHERE tenant = $1 AND file_id = $2 AND claim_number = $4 AND state <> 'revoked') ON CONFLICT DO "
+      "NOTHING";
+  const Cancellation& cancellation = record.cancellation;
+  const ReleaseInfo cancelled{.name = cancellation.name,
+                              .size = cancellation.size,
+                              .satellite = cancellation.satellite,
+                              .accept_time = cancellation.accept_time,
+                              .release_time = cancellation.time};
+  const ReleaseInfo& release = record.release ? *record.release : cancelled;
   const auto [certificate, is_new] = certificate_ids_.try_emplace(release.certificate);
   if (is_new) {
     std::memcpy(&certificate->second, compute_sha256(release.certificate).data(), sizeof(certificate->second));
@@ -114,13 +129,14 @@ std::size_t FileInsertions::add_file(const LedgerRecord& record, FileOutcome out
                           record.attempt_id,
                           release.name,
                           release.satellite,
-                          get_product_id(record),
+                          record.release ? get_product_id(record) : cancellation.product,
                           encode_metadata(release.metadata),
                           record.key.manifest_hash,
                           release.sha256,
                           release.signature,
                           release.deadline ? encode_stored_time(*release.deadline) : -1,
-                          needs_claim}});
+                          needs_claim,
+                          record.release ? "" : to_string(cancellation.reason)}});
   return statements_.size() - 1;
 }
 

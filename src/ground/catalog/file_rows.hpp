@@ -12,8 +12,9 @@ inline constexpr std::string_view kFileColumns =
     " files.size, files.sha256, files.satellite, files.accept_time, files.release_time, files.metadata,"
     " files.signature, certificates.certificate,"
     " files.entry_number <> 0 AND (files.store_id IN (SELECT store_id FROM stores WHERE stores.state = 'lost')"
-    " OR EXISTS (SELECT 1 FROM missing_files WHERE missing_files.file_number = files.file_number)), files.deadline";
-inline constexpr std::size_t kFileColumnCount = 17;
+    " OR EXISTS (SELECT 1 FROM missing_files WHERE missing_files.file_number = files.file_number)), files.deadline,"
+    " files.reason, files.product";
+inline constexpr std::size_t kFileColumnCount = 19;
 inline constexpr std::string_view kFileTables =
     "files LEFT JOIN certificates ON certificates.certificate_id = files.certificate_id";
 

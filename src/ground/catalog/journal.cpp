@@ -23,7 +23,7 @@ void encode_proposal(const Proposal& proposal, journal::Entry& entry) {
   output.set_manifest_hash(std::string(as_string_view(record.key.manifest_hash)));
   output.set_is_product(proposal.is_product);
   output.set_entry_number(proposal.entry_number);
-  if (!record.release) return;
+  if (!record.release) return output.set_cancellation(encode_cancellation(record.cancellation));
   journal::Release& release = *output.mutable_release();
   release.set_attempt_id(record.attempt_id);
   release.set_name(record.release->name);
@@ -77,6 +77,8 @@ Result<Proposal> parse_proposal(const journal::Proposal& input, const journal::E
     if (release.has_deadline()) record.release->deadline = parse_stored_time(release.deadline());
     ASSIGN_OR_RETURN(record.release->sha256, to_digest(as_byte_view(release.sha256())));
     RETURN_IF_ERROR(validate_file_id(record.attempt_id));
+  } else {
+    ASSIGN_OR_RETURN(record.cancellation, parse_cancellation(input.cancellation()));
   }
   RETURN_IF_ERROR(validate_record(record));
   return proposal;

@@ -91,7 +91,8 @@ CREATE TABLE IF NOT EXISTS files (
   manifest_hash BYTEA NOT NULL,
   sha256 BYTEA NOT NULL,
   signature BYTEA NOT NULL,
-  deadline BIGINT NOT NULL              -- Negative if the file has none.
+  deadline BIGINT NOT NULL,             -- Negative if the file has none.
+  reason TEXT NOT NULL                  -- Of the outcome 'cancel', whose time is release_time. Otherwise empty.
 );
 -- A lookup by file ID must repeat this condition, because an ID can be released again after a loss.
 CREATE UNIQUE INDEX IF NOT EXISTS files_by_id ON files (tenant, file_id) WHERE outcome <> 'lost';

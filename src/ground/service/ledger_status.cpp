@@ -5,7 +5,7 @@
 namespace crossflow {
 namespace {
 
-/// Only the satellite's last report, `entry`, describes a cancelled file.
+/// The satellite's last report, `entry`, adds to what the ledger knows of a cancelled file.
 NodeTelemetry to_telemetry(const LedgerRecord& record, const std::string& node_name, telemetry::TransferEntry entry,
                            TimePoint now) {
   if (const std::optional<ReleaseInfo>& release = record.release) {
@@ -17,11 +17,16 @@ NodeTelemetry to_telemetry(const LedgerRecord& record, const std::string& node_n
     entry.set_accepted_time_s(static_cast<std::uint32_t>(release->accept_time.time_since_epoch() / 1s));
     if (release->deadline) entry.set_deadline_ms(release->deadline->time_since_epoch() / 1ms);
     entry.set_is_late(release->is_late());
+  } else if (const Cancellation& cancellation = record.cancellation; !cancellation.name.empty()) {
+    entry.set_name(cancellation.name);
+    entry.set_size_bytes(cancellation.size);
+    entry.set_accepted_time_s(static_cast<std::uint32_t>(cancellation.accept_time.time_since_epoch() / 1s));
   }
   entry.clear_wait_reason();
   entry.set_tenant(record.key.file.tenant);
   entry.set_file_id(record.key.file.file_id);
-  entry.set_state(std::string(to_string(record.release ? TransferState::Acknowledged : TransferState::Cancelled)));
+  entry.set_state(
+      std::string(record.release ? to_string(TransferState::Acknowledged) : to_string(record.cancellation.reason)));
   const auto details = std::make_shared<telemetry::Details>();
   *details->add_transfers() = std::move(entry);
   return {.name = node_name, .details = details, .details_time = now};
@@ -37,7 +42,7 @@ bool is_ended_by(const LedgerRecord& record, const std::string& node_name, const
 void merge_ledger_records(std::span<const LedgerRecord> records, FleetSnapshot& matches) {
   std::vector<NodeTelemetry> decided;
   for (const LedgerRecord& record : records) {
-    const std::string satellite = record.release ? record.release->satellite : "";
+    const std::string satellite = record.release ? record.release->satellite : record.cancellation.satellite;
     bool is_reported = false;
     for (NodeTelemetry& node : matches.nodes) {
       const auto remaining = std::make_shared<telemetry::Details>();

@@ -92,7 +92,7 @@ class DeliveryStore {
   /// before it committed: call read_manifest() and commit_file(). The cost grows with the stored segments.
   virtual Result<DeliveryStatus> get_status(const DeliveryKey& key, WallTime now) = 0;
   /// Competes with release for the file ID, and returns the record of the winner.
-  virtual Result<LedgerRecord> cancel_file(const DeliveryKey& key) = 0;
+  virtual Result<LedgerRecord> cancel_file(const DeliveryKey& key, const Cancellation& cancellation = {}) = 0;
   /// Removes the staging of an upload that its source has aborted. The file ID stays usable.
   virtual Result<> discard_upload(const DeliveryKey& upload_key) = 0;
   /// Completes interrupted publications, and removes staging that lost its file ID or whose lease has expired. Returns

@@ -113,7 +113,15 @@ std::string encode_ledger_record(const LedgerRecord& record) {
     json["receipt"] = {{"signature", to_hex(record.release->signature)},
                        {"certificate", to_hex(record.release->certificate)}};
   } else {
+    const Cancellation& cancellation = record.cancellation;
     json["state"] = "cancelled";
+    if (cancellation != Cancellation()) {
+      json.update({{"reason", to_string(cancellation.reason)},
+                   {"name", cancellation.name},
+                   {"size", cancellation.size},
+                   {"satellite", cancellation.satellite},
+                   {"cancel_time", format_timestamp(cancellation.time)}});
+    }
   }
   return dump_json(json) + "\n";
 }

@@ -8,6 +8,7 @@
 
 #include "base/core/bytes.hpp"
 #include "base/core/time.hpp"
+#include "base/naming/cancellation.hpp"
 #include "base/naming/delivery_key.hpp"
 #include "base/naming/known_stores.hpp"
 
@@ -53,6 +54,7 @@ struct LedgerRecord {
   /// Not stored. The record answers for another manifest, and its own file is lost or unresolved.
   bool lacks_publication = false;
   std::size_t store_index = 0;  ///< Not in the JSON form. A catalog sets it to the store that holds the content.
+  Cancellation cancellation;    ///< Only without `release`.
 
   bool operator==(const LedgerRecord&) const = default;
 };

@@ -42,7 +42,7 @@ Result<> check_change(Spool& spool, const CommandAttempt& attempt, const command
                       const TransferStatus& status) {
   const auto& [tenant, file_id] = status.key;
   if (is_cancellation(attempt.command.body)) {
-    if (status.state == TransferState::Cancelled || status.state == TransferState::Acknowledged) return {};
+    if (has_left_spool(status.state)) return {};
     // The guard might have refused this deletion for any unfinished file, such as a resent copy in a product.
     if (attempt.command.body.needs_deletion_guard() && !attempt.is_guarded)
       return check_ordered_deletion(attempt, fmt::format("{}/{}", tenant, file_id));

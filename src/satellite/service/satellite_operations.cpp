@@ -69,7 +69,7 @@ class SatelliteOperations::State {
     input.command_sequence = runner_.find_latest_sequence();
     const WallTime min_finished_time = WallTime::clock::now() - kFinishedListingPeriod;
     for (TransferStatus& status : node_.get_sender().list_current_transfers(TelemetryReporter::kMaxTransferCount)) {
-      if (status.state != TransferState::Acknowledged && status.state != TransferState::Cancelled) {
+      if (!has_left_spool(status.state)) {
         input.open_transfers.push_back(resources_.transfers.make_report(std::move(status), now));
       } else if (status.finished_time >= min_finished_time) {
         input.finished_transfers.push_back({std::move(status)});

@@ -112,7 +112,7 @@ void UserFileTracker::add_accepted_files(std::vector<ObservedUserFile>& files) c
   for (const auto& [key, file] : files_) {
     if (!file.status) continue;
     const TransferState state = file.status->state;
-    const bool is_finished = state == TransferState::Acknowledged || state == TransferState::Cancelled;
+    const bool is_finished = has_left_spool(state);
     accepted_files[{file.node, key.second}] = {file.node, key.second, file.status->size,
                                                is_finished ? std::optional(file.finished_s) : std::nullopt};
   }

@@ -11,9 +11,7 @@ constexpr Duration kRetryInterval = 500ms;
 /// The copy of a failed file occupies the spool until its operator cancels it.
 constexpr Duration kKeptCopyLifetime = 3s;
 
-bool has_spooled_copy(const std::optional<TransferStatus>& status) {
-  return status && status->state != TransferState::Acknowledged && status->state != TransferState::Cancelled;
-}
+bool has_spooled_copy(const std::optional<TransferStatus>& status) { return status && !has_left_spool(status->state); }
 
 SubmissionOutcome classify_error(ErrorCode code) {
   if (code == ErrorCode::NoSpace) return SubmissionOutcome::Refused;

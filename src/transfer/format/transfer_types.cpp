@@ -5,8 +5,9 @@
 namespace crossflow {
 namespace {
 constexpr std::string_view kPriorityNames[] = {"bulk", "normal", "urgent"};
-constexpr std::string_view kStateNames[] = {"queued",       "sending",   "awaiting_receipt", "paused", "cancelling",
-                                            "acknowledged", "cancelled", "conflict",         "failed"};
+constexpr std::string_view kStateNames[] = {"queued",     "sending",      "awaiting_receipt", "paused",
+                                            "cancelling", "acknowledged", "cancelled",        "conflict",
+                                            "failed",     "evicted",      "expired"};
 }  // namespace
 
 std::string_view to_string(Priority priority) { return kPriorityNames[static_cast<std::size_t>(priority)]; }

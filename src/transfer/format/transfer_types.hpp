@@ -12,6 +12,7 @@
 #include "base/core/time.hpp"
 #include "base/naming/names.hpp"
 #include "base/naming/product_metadata.hpp"
+#include "base/naming/removal_terms.hpp"
 #include "base/naming/watch_origin.hpp"
 
 namespace crossflow {
@@ -34,7 +35,9 @@ enum class TransferState : std::uint8_t {
   Acknowledged,  ///< Final: a verified receipt is committed, and the spooled copy is deleted.
   Cancelled,     ///< Final: the ground will never release the file ID, and the spooled copy is deleted.
   Conflict,      ///< Final: the ground has committed other contents for the file ID. The spooled copy is kept.
-  Failed         ///< Final: the spooled copy is damaged. It is kept.
+  Failed,        ///< Final: the spooled copy is damaged. It is kept.
+  Evicted,       ///< Final: as Cancelled, but for a file of higher priority.
+  Expired        ///< Final: as Cancelled, but at the file's expiry.
 };
 
 std::string_view to_string(Priority priority);
@@ -45,6 +48,12 @@ Result<Priority> parse_priority(std::string_view text);
 Result<TransferState> parse_transfer_state(std::string_view text);
 
 constexpr bool is_final(TransferState state) { return state >= TransferState::Acknowledged; }
+constexpr bool is_cancelled(TransferState state) {
+  return state == TransferState::Cancelled || state == TransferState::Evicted || state == TransferState::Expired;
+}
+constexpr bool has_left_spool(TransferState state) {
+  return state == TransferState::Acknowledged || is_cancelled(state);
+}
 
 using TransferKey = FileKey;
 
@@ -60,6 +69,7 @@ struct SubmitRequest {
   std::optional<WallTime> deadline;  ///< Orders the files of one priority. A late file is still delivered.
   WatchOrigin origin;
   bool is_deadline_absolute = false;  ///< Otherwise a client sends the remaining time, so the clocks may differ.
+  RemovalTerms removal;
 };
 
 struct TransferStatus {
@@ -74,9 +84,10 @@ struct TransferStatus {
   Digest manifest_hash{};             ///< What a receipt signs.
   WallTime accepted_time;
   std::optional<WallTime> finished_time;  ///< When the state became final.
-  std::string failure_reason;             ///< Set in the states Conflict and Failed, and while reads fail.
+  std::string failure_reason;             ///< Set after damage, a conflict, an eviction or an expiry.
   std::optional<WallTime> deadline;
   ProductMembership product;
+  RemovalTerms removal;
 };
 
 struct TransferFilter {

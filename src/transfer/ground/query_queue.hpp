@@ -18,6 +18,7 @@ struct StoreQuery {
   bool needs_report = true;  ///< False if `source` has not asked, and only waits for the receipt.
   std::uint64_t upload_id = 0;
   bool is_aborted = false;  ///< `key` is that of an upload whose staging is no longer needed.
+  Cancellation cancellation;
 };
 
 class QueryQueue {

@@ -194,6 +194,9 @@ class Receiver::Implementation final : public StoreListener {
                              /*needs_report=*/true,
                              query.file().upload_id()};
       store_query.is_aborted = query.file().is_aborted() && is_upload_key(store_query.key);
+      // A description that this version cannot store must not keep the file in its spool.
+      if (store_query.is_cancellation)
+        store_query.cancellation = parse_cancellation(query.file().cancellation()).value_or(Cancellation());
       if (store_query.is_aborted) abort_upload(store_query.key);
       scheduler_.add_query(std::move(store_query));
     }

@@ -132,8 +132,9 @@ Result<FileProgress> ReleaseProtocol::query_file(const DeliveryKey& key, std::ui
   return commit_if_complete(key, upload_id, std::move(status), may_commit, now);
 }
 
-Result<FileProgress> ReleaseProtocol::cancel_file(const DeliveryKey& key, std::uint64_t upload_id, WallTime now) const {
-  ASSIGN_OR_RETURN(LedgerRecord record, store_.cancel_file(key));
+Result<FileProgress> ReleaseProtocol::cancel_file(const DeliveryKey& key, std::uint64_t upload_id,
+                                                  const Cancellation& cancellation, WallTime now) const {
+  ASSIGN_OR_RETURN(LedgerRecord record, store_.cancel_file(key, cancellation));
   // This removes the upload's staging. A collection repeats that.
   if (upload_id != 0) std::ignore = store_.get_status(make_staging_key(key, upload_id), now);
   return to_progress(key, {.record = std::move(record)});

@@ -46,7 +46,8 @@ class ReleaseProtocol {
   /// Renews the file's lease. With `may_commit`, also releases a complete file or continues its read-back.
   [[nodiscard]] Result<FileProgress> query_file(const DeliveryKey& key, std::uint64_t upload_id, bool may_commit,
                                                 WallTime now) const;
-  [[nodiscard]] Result<FileProgress> cancel_file(const DeliveryKey& key, std::uint64_t upload_id, WallTime now) const;
+  [[nodiscard]] Result<FileProgress> cancel_file(const DeliveryKey& key, std::uint64_t upload_id,
+                                                 const Cancellation& cancellation, WallTime now) const;
 
  private:
   struct VerifiedSegment;

@@ -400,8 +400,9 @@ void StoreScheduler::start_query_job(QueryQueue& queue, TimePoint now, WallTime 
         for (const StoreQuery& query : *batch) {
           const Result<FileProgress>& result = results.emplace_back(store_state.and_then([&] {
             if (query.is_aborted) return store_.discard_upload(query.key).map([] { return FileProgress(); });
-            return query.is_cancellation ? protocol_.cancel_file(query.key, query.upload_id, wall_time)
-                                         : protocol_.query_file(query.key, query.upload_id, may_commit, wall_time);
+            return query.is_cancellation
+                       ? protocol_.cancel_file(query.key, query.upload_id, query.cancellation, wall_time)
+                       : protocol_.query_file(query.key, query.upload_id, may_commit, wall_time);
           }));
           if (!result && result.error().code == ErrorCode::Unavailable)
             store_state = tl::make_unexpected(result.error());

@@ -18,7 +18,7 @@ let fileSearch = { text: '', tenant: '', node: '', answers: new Map() };
 
 const isUndeliverable = (transfer) => ['conflict', 'failed'].includes(transfer.state);
 
-const isFinal = (transfer) => ['acknowledged', 'cancelled'].includes(transfer.state);
+const isFinal = (transfer) => ['acknowledged', 'cancelled', 'evicted', 'expired'].includes(transfer.state);
 
 // Returns a sentence that names the satellites that a search cannot reach, or ''.
 function describeUnreachedSatellites(node) {
