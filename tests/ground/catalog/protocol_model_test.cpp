@@ -1,6 +1,7 @@
 // Searches every interleaving of writers, a collector and a recovery for one file ID. A crash or pause is an actor that
 // takes no further step. The catalog forks at any state: catalog 1 is the restored or promoted one, and catalog 0 keeps
 // serving. Each writer has its own session, so they may be in different stores. The tenant removes a file at once.
+// With two copies, the fork can also destroy one store, which the former primary's nodes may still reach.
 // catalog_fault_test.cpp runs the real code, with power losses and several forks, but not exhaustively.
 #include <gtest/gtest.h>
 
@@ -23,33 +24,32 @@ enum ClaimState : std::uint8_t { NoClaim, Active, Pinned, Revoked };
 enum Outcome : std::uint8_t { Undecided, Won, Void };
 // clang-format off
 enum Step : std::uint8_t {
-  Open, CreateHeader, CheckEpoch, Claim, Stage, Journal, Pin, Publish, Finalize, JournalOutcome, RemoveBlob, Withdraw,
-  StartEpoch, WriteEpochRecord, ListSessions, NextSession, Fence, Seal, Import, Decide, FinishPublication, WriteClosure,
-  RemoveLeftovers, ApplyClosure, Finished
+  Open, CreateHeader, CheckEpoch, Claim, JournalCopy, InsertCopy, Stage, Journal, Pin, Publish, Finalize,
+  JournalOutcome, RemoveBlob, Withdraw, StartEpoch, WriteEpochRecord, ListSessions, NextSession, Fence, Seal, Import,
+  Decide, FinishPublication, WriteClosure, RemoveLeftovers, ApplyClosure, ImportOrphans, Finished
 };
 // clang-format on
 
-/// What one store holds of a writer's session. The second copy exists only for a writer of the kind '2'.
-struct Copy {
+enum StoreLoss : std::uint8_t { NoLoss, OwnStore, CopyStore };
+
+/// What the stores hold of a writer's session, and of the session of its second copy.
+struct Writer {
   BlobState blob;
   Outcome outcome;
-  bool has_proposal, is_sealed;
-};
-struct Writer {
-  Copy copies[2];
+  StoreLoss loss;
   std::uint8_t claim_number;
-  bool has_header;
+  bool has_header, has_proposal, is_sealed, has_copy, is_copy_sealed, is_copy_removed;
 };
 struct Catalog {
   ClaimState claims[kMaxWriterCount];
   std::uint8_t row;  ///< The index of the winning writer plus 1, or 0.
-  std::uint8_t open_mask, closed_mask, claim_count;
+  std::uint8_t open_mask, closed_mask, copy_mask, claim_count;
   bool is_recovered;
 };
 struct Actor {
   Step step;
   Outcome outcome;
-  std::uint8_t catalog_index, copy_index, target, target_mask, remaining_mask;
+  std::uint8_t catalog_index, target, target_mask, remaining_mask;
   bool is_closing, has_proposal;
 };
 struct State {
@@ -57,16 +57,17 @@ struct State {
   Catalog catalogs[2];
   Actor actors[kRecovery + 1];
   std::uint8_t publication_count, decided_mask;
-  bool is_forked, has_new_epoch, is_first_store_lost, is_upload_removed;
+  bool is_forked, has_new_epoch, is_upload_removed;
 };
 static_assert(std::has_unique_object_representations_v<State>);
 
 class ProtocolModel {
  public:
   /// `kinds` has a letter for each writer: d for a file in a directory, whole or linked from an upload; s for an
-  /// object; u for the object of an upload that such writers share; 2 for an object with a second copy, whose first
-  /// store may be lost; c for a cancellation. `defect` names a rule to break.
-  ProtocolModel(std::string kinds, std::string defect) : kinds_(std::move(kinds)), defect_(std::move(defect)) {}
+  /// object; u for the object of an upload that such writers share; c for a cancellation. A final 2 gives each writer
+  /// a second copy. `defect` names a rule to break.
+  ProtocolModel(const std::string& kinds, std::string defect)
+      : has_copies_(kinds.ends_with('2')), kinds_(kinds.substr(0, kinds.find('2'))), defect_(std::move(defect)) {}
 
   /// Returns the first violation, or an empty string.
   std::string search_states() {
@@ -102,20 +103,27 @@ class ProtocolModel {
         visit_state(next);
       }
     }
-    for (int loses_store = 0; !state.is_forked && loses_store <= (kinds_[0] == '2'); ++loses_store) {
+    // One store can be the own store, the copy's store or neither for each writer.
+    int loss_count = 1;
+    for (std::size_t index = 0; has_copies_ && index < kinds_.size(); ++index) loss_count *= 3;
+    for (int losses = 0; !state.is_forked && losses < loss_count; ++losses) {
       State next = state;
       next.is_forked = true;
-      next.is_first_store_lost = loses_store == 1;
+      for (int index = 0, digits = losses; index < kMaxWriterCount; ++index, digits /= 3)
+        next.writers[index].loss = static_cast<StoreLoss>(digits % 3);
       next.catalogs[1] = state.catalogs[0];
       next.catalogs[1].is_recovered = false;
       visit_state(next);
     }
   }
 
-  [[nodiscard]] int get_copy_count(int writer) const { return kinds_[writer] == '2' ? 2 : 1; }
-  /// The recovery knows that the first store is lost. The former primary's nodes may still reach it.
-  [[nodiscard]] int get_first_copy(const State& state, const Actor& actor) const {
-    return kinds_[actor.target] == '2' && state.is_first_store_lost && actor.catalog_index == 1 ? 1 : 0;
+  /// Returns whether a writer in `writer_mask` has a later claim than `writer`.
+  static bool has_later_claim(const State& state, int writer, int writer_mask) {
+    for (int other = 0; other < kMaxWriterCount; ++other) {
+      if ((writer_mask >> other & 1) != 0 && state.writers[other].claim_number > state.writers[writer].claim_number)
+        return true;
+    }
+    return false;
   }
 
   static void insert_row(State& state, Catalog& catalog, int writer) {
@@ -125,7 +133,7 @@ class ProtocolModel {
 
   /// Publishes the blob, or revokes it after a failure. Returns whether it is published.
   bool settle_blob(State& state, int writer, bool has_failed) const {
-    BlobState& blob = state.writers[writer].copies[0].blob;
+    BlobState& blob = state.writers[writer].blob;
     if (blob == Staged && !has_failed) {
       blob = Tombstone;
       ++state.publication_count;
@@ -138,28 +146,22 @@ class ProtocolModel {
   void remove_blob(State& state, int writer, Outcome outcome) const {
     if (kinds_[writer] == 'u' && outcome == Void && defect_ == "void removes the upload")
       state.is_upload_removed = true;
-    for (Copy& copy : state.writers[writer].copies) {
-      if (copy.blob != Absent && (outcome == Void || kinds_[writer] == 'd')) copy.blob = Removed;
-    }
+    BlobState& blob = state.writers[writer].blob;
+    if (blob != Absent && (outcome == Void || kinds_[writer] == 'd')) blob = Removed;
+    if (outcome == Void && defect_ == "void removes the copy") state.writers[writer].is_copy_removed = true;
   }
 
   Step run_writer(State& state, Actor& actor, bool has_failed) const {
     const int index = actor.target;
     Writer& writer = state.writers[index];
-    Copy& copy = writer.copies[actor.copy_index];
     Catalog& catalog = state.catalogs[actor.catalog_index];
     ClaimState& claim = catalog.claims[index];
     const bool is_open = (catalog.open_mask >> index & 1) != 0 || defect_ == "no fence";
-    const bool is_sealed = copy.is_sealed && defect_ != "no seal";
-    const auto visit_next_copy = [&](Step next_step) {
-      if (++actor.copy_index < get_copy_count(index)) return actor.step;
-      actor.copy_index = 0;
-      return next_step;
-    };
+    const bool is_sealed = writer.is_sealed && defect_ != "no seal";
     switch (actor.step) {
       case Open:
         catalog.open_mask |= catalog.is_recovered ? 1 << index : 0;
-        return catalog.is_recovered && get_first_copy(state, actor) == 0 ? CreateHeader : Finished;
+        return catalog.is_recovered && (actor.catalog_index == 0 || writer.loss == NoLoss) ? CreateHeader : Finished;
       case CreateHeader:
         writer.has_header = true;
         return CheckEpoch;
@@ -170,16 +172,23 @@ class ProtocolModel {
         if (defect_ != "no claim revocation") std::ranges::replace(catalog.claims, Active, Revoked);
         claim = Active;
         writer.claim_number = ++catalog.claim_count;
+        return has_copies_ && defect_ != "copy after the release" ? JournalCopy : Stage;
+      case JournalCopy:
+        if (writer.is_copy_sealed && defect_ != "no seal of the copy") return Finished;
+        writer.has_copy = true;
+        return InsertCopy;
+      case InsertCopy:
+        if (!is_open) return Finished;
+        catalog.copy_mask |= 1 << index;
         return Stage;
       case Stage:
-        for (int copy_index = 0; copy_index < get_copy_count(index); ++copy_index)
-          writer.copies[copy_index].blob = Staged;
+        writer.blob = Staged;
         return Journal;
       case Journal:
-        if (is_sealed && actor.copy_index == 0) remove_blob(state, index, Void);
+        if (is_sealed) remove_blob(state, index, Void);
         if (is_sealed) return Finished;
-        copy.has_proposal = true;
-        return visit_next_copy(kinds_[index] == 'd' ? Pin : Finalize);
+        writer.has_proposal = true;
+        return kinds_[index] == 'd' ? Pin : Finalize;
       case Pin:
         if (!is_open) return Finished;
         if (claim == Active && defect_ != "no pin") claim = Pinned;
@@ -196,8 +205,8 @@ class ProtocolModel {
         return JournalOutcome;
       case JournalOutcome:
         if (is_sealed) return Finished;
-        copy.outcome = actor.outcome;
-        return visit_next_copy(RemoveBlob);
+        writer.outcome = actor.outcome;
+        return RemoveBlob;
       case RemoveBlob:
         remove_blob(state, index, actor.outcome);
         return Withdraw;
@@ -212,7 +221,6 @@ class ProtocolModel {
     const int index = actor.target;
     const bool is_recovery = &actor == &state.actors[kRecovery];
     Writer& writer = state.writers[index];
-    Copy& copy = writer.copies[actor.copy_index];
     Catalog& catalog = state.catalogs[actor.catalog_index];
     ClaimState& claim = catalog.claims[index];
     const Step end_step = is_recovery ? NextSession : Finished;
@@ -236,23 +244,25 @@ class ProtocolModel {
       case NextSession:
         if (actor.remaining_mask == 0 && !std::exchange(actor.is_closing, true))
           actor.remaining_mask = actor.target_mask;
-        if (actor.remaining_mask == 0) return catalog.is_recovered = true, Finished;
+        if (actor.remaining_mask == 0) return ImportOrphans;
         actor.target = std::countr_zero(actor.remaining_mask);
         actor.remaining_mask &= actor.remaining_mask - 1;
         return Fence;
       case Fence:
         if (!is_recovery && (!catalog.is_recovered || (catalog.open_mask & 1) == 0)) return Finished;
         catalog.open_mask &= ~(1 << index);
-        actor = {Fence,        Undecided,         actor.catalog_index,  0,
-                 actor.target, actor.target_mask, actor.remaining_mask, actor.is_closing};
-        actor.copy_index = get_first_copy(state, actor);
+        actor.outcome = Undecided;
+        actor.has_proposal = false;
+        if (is_recovery && writer.loss != CopyStore) {
+          writer.is_copy_sealed = has_copies_;
+          if (writer.has_copy) catalog.copy_mask |= 1 << index;
+        }
+        if (writer.loss == OwnStore && actor.catalog_index == 1) return claim = NoClaim, end_step;
         return is_closed ? end_step : Seal;
       case Seal:
-        copy.is_sealed = true;
-        actor.has_proposal |= copy.has_proposal;
-        if (actor.outcome == Undecided) actor.outcome = copy.outcome;
-        if (++actor.copy_index < get_copy_count(index)) return Seal;
-        actor.copy_index = get_first_copy(state, actor);
+        writer.is_sealed = true;
+        actor.has_proposal = writer.has_proposal;
+        actor.outcome = writer.outcome;
         return Import;
       case Import:
         if (is_closed) return end_step;
@@ -266,6 +276,7 @@ class ProtocolModel {
         bool is_highest = catalog.row == 0 || state.writers[catalog.row - 1].claim_number < writer.claim_number;
         for (int other = 0; other < kMaxWriterCount && defect_ != "no claim order"; ++other)
           is_highest &= catalog.claims[other] == NoClaim || state.writers[other].claim_number <= writer.claim_number;
+        if (defect_ != "ignored later copy") is_highest &= !has_later_claim(state, index, catalog.copy_mask);
         if (claim == Active && is_highest) claim = Pinned;
         actor.outcome = catalog.row == index + 1 || claim == Pinned ? Won : Void;
         if (actor.outcome == Void && defect_ == "void without revocation") return WriteClosure;
@@ -276,15 +287,17 @@ class ProtocolModel {
         return WriteClosure;
       case WriteClosure:
         if (actor.outcome == Undecided) actor.outcome = Void;
-        // The first closure counts. That of the second copy repeats it with the proposal, and must agree.
-        if (copy.outcome == Undecided || defect_ == "no exclusive closure") {
-          copy.outcome = actor.outcome;
-          copy.has_proposal |= actor.has_proposal;
+        if (writer.outcome == Undecided || defect_ == "no exclusive closure") writer.outcome = actor.outcome;
+        actor.outcome = writer.outcome;  // The first closure counts.
+        return RemoveLeftovers;
+      case ImportOrphans:
+        for (int other = 0; other < kMaxWriterCount && defect_ != "no import of orphans"; ++other) {
+          const bool is_latest = !has_later_claim(state, other, catalog.copy_mask) || defect_ == "no order of orphans";
+          if ((catalog.copy_mask >> other & 1) != 0 && state.writers[other].loss == OwnStore && is_latest)
+            insert_row(state, catalog, other);
         }
-        if (actor.copy_index > get_first_copy(state, actor) && copy.outcome != actor.outcome) return Finished;
-        actor.outcome = copy.outcome;
-        if (defect_ == "one closure for two copies") return RemoveLeftovers;
-        return ++actor.copy_index < get_copy_count(index) ? WriteClosure : (actor.copy_index = 0, RemoveLeftovers);
+        catalog.is_recovered = true;
+        return Finished;
       case RemoveLeftovers:
         remove_blob(state, index, actor.outcome);
         return ApplyClosure;
@@ -303,17 +316,24 @@ class ProtocolModel {
     if (state.decided_mask == 0) return "";
     const int index = std::countr_zero(state.decided_mask);
     const char kind = kinds_[index];
-    if (kind == 'd' && state.publication_count == 0) return "a row without a publication";
-    if (kind == 'u' && state.is_upload_removed) return "a release without its content";
-    for (int copy_index = 0; (kind == 's' || kind == '2') && copy_index < get_copy_count(index); ++copy_index) {
-      if (state.writers[index].copies[copy_index].blob != Staged) return "a release without its content";
+    const Writer& writer = state.writers[index];
+    if (has_copies_ && (!writer.has_copy || writer.is_copy_removed)) return "an outcome without its copy";
+    if (writer.loss != OwnStore) {
+      if (kind == 'd' && state.publication_count == 0) return "a row without a publication";
+      if (kind == 'u' ? state.is_upload_removed : kind == 's' && writer.blob != Staged)
+        return "a release without its content";
     }
+    int copy_mask = 0;  // Of the records that a later rebuild could find.
+    for (int other = 0; other < kMaxWriterCount; ++other)
+      copy_mask |= state.writers[other].has_copy && state.writers[other].loss != CopyStore ? 1 << other : 0;
+    if (has_later_claim(state, index, copy_mask)) return "a later loss of the store would change the outcome";
     const bool is_from_former_primary = state.writers[index].claim_number <= kMaxWriterCount;
     if (state.catalogs[1].is_recovered && is_from_former_primary && state.catalogs[1].row == 0)
       return "the recovered catalog lacks an outcome";
     return "";
   }
 
+  const bool has_copies_;
   const std::string kinds_;
   const std::string defect_;
   std::unordered_set<std::size_t> visited_hashes_;  // 64 bits each, so a collision can hide a state.
@@ -329,7 +349,8 @@ void expect_no_violation(std::initializer_list<const char*> combinations) {
 }
 
 TEST(ProtocolModelTest, WritersBreakNoInvariant) {
-  expect_no_violation({"dd", "ds", "sd", "ss", "dc", "cd", "sc", "cs", "uu", "us", "su", "22", "2c"});
+  expect_no_violation({"dd", "ds", "sd", "ss", "dc", "cd", "sc", "cs", "uu", "us", "su"});
+  expect_no_violation({"dd2", "ds2", "ss2", "dc2", "cs2"});
   // These have 12 to 26 million states each, and take minutes.
   if (get_seed_count(1) > 1) expect_no_violation({"dsc", "sdd", "uuc"});
 }
@@ -347,7 +368,12 @@ TEST(ProtocolModelTest, DetectsEachPlantedDefect) {
                                                          {"void without revocation", "dd"},
                                                          {"no exclusive closure", "ss"},
                                                          {"void removes the upload", "uu"},
-                                                         {"one closure for two copies", "22"}};
+                                                         {"copy after the release", "ss2"},
+ {"no seal of the copy", "ss2"},
+ {"void removes the copy", "dd2"},
+ {"ignored later copy", "dd2"},
+ {"no import of orphans", "ss2"},
+ {"no order of orphans", "ss2"}};
   for (const auto& [defect, kinds] : defects) EXPECT_NE(ProtocolModel(kinds, defect).search_states(), "") << defect;
 }
 
