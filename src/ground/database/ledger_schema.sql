@@ -102,6 +102,28 @@ CREATE INDEX IF NOT EXISTS files_by_session ON files (session_id);
 -- The releases that a restored, replaced or lost store lacked, although it has no record of their publication.
 CREATE TABLE IF NOT EXISTS missing_files (file_number BIGINT PRIMARY KEY);
 
+-- What `crossflow store copies` has set. The epoch records repeat it. The empty tenant is the fleet's default.
+CREATE TABLE IF NOT EXISTS copy_counts (tenant TEXT PRIMARY KEY, copy_count BIGINT NOT NULL);
+
+-- A proposal's content and journal record in another store than its own (catalog/copy_rows.hpp).
+CREATE TABLE IF NOT EXISTS copies (
+  tenant TEXT NOT NULL,
+  file_id TEXT NOT NULL,
+  attempt_id TEXT NOT NULL,             -- Part of the object's key. Empty in a row that only marks a file as degraded.
+  store_id BIGINT NOT NULL,
+  session_id BIGINT NOT NULL,
+  origin_store_id BIGINT NOT NULL,      -- These two are those of the proposal. The claim is 0 in the state 'staging'.
+  claim_number BIGINT NOT NULL,
+  product TEXT NOT NULL,
+  state TEXT NOT NULL CHECK (state IN ('staging', 'stored', 'degraded', 'removed', 'obsolete')),
+  due_time BIGINT,                      -- Of the next check. NULL once the content is no longer needed.
+  PRIMARY KEY (tenant, file_id, attempt_id)
+) /* WITHOUT ROWID */;
+CREATE INDEX IF NOT EXISTS due_copies ON copies (due_time) WHERE due_time IS NOT NULL;
+CREATE INDEX IF NOT EXISTS degraded_copies ON copies (tenant) WHERE state = 'degraded';
+CREATE INDEX IF NOT EXISTS copies_by_session ON copies (session_id);
+CREATE INDEX IF NOT EXISTS copies_by_product ON copies (tenant, product) WHERE product <> '';
+
 -- The releases that a ground node has hashed in a later copy of their store than their session's.
 CREATE TABLE IF NOT EXISTS verified_files (file_number BIGINT PRIMARY KEY, store_version TEXT NOT NULL);
 

@@ -349,10 +349,9 @@ void expect_no_violation(std::initializer_list<const char*> combinations) {
 }
 
 TEST(ProtocolModelTest, WritersBreakNoInvariant) {
-  expect_no_violation({"dd", "ds", "sd", "ss", "dc", "cd", "sc", "cs", "uu", "us", "su"});
-  expect_no_violation({"dd2", "ds2", "ss2", "dc2", "cs2"});
-  // These have 12 to 26 million states each, and take minutes.
-  if (get_seed_count(1) > 1) expect_no_violation({"dsc", "sdd", "uuc"});
+  expect_no_violation({"dd", "ds", "sd", "ss", "dc", "cd", "sc", "cs", "uu", "us", "su", "ss2"});
+  // These have 4 to 26 million states each, and take minutes.
+  if (get_seed_count(1) > 1) expect_no_violation({"dsc", "sdd", "uuc", "dd2", "ds2", "dc2", "cs2"});
 }
 
 TEST(ProtocolModelTest, DetectsEachPlantedDefect) {
