@@ -368,11 +368,11 @@ TEST(ProtocolModelTest, DetectsEachPlantedDefect) {
                                                          {"no exclusive closure", "ss"},
                                                          {"void removes the upload", "uu"},
                                                          {"copy after the release", "ss2"},
- {"no seal of the copy", "ss2"},
- {"void removes the copy", "dd2"},
- {"ignored later copy", "dd2"},
- {"no import of orphans", "ss2"},
- {"no order of orphans", "ss2"}};
+                                                         {"no seal of the copy", "ss2"},
+                                                         {"void removes the copy", "dd2"},
+                                                         {"ignored later copy", "dd2"},
+                                                         {"no import of orphans", "ss2"},
+                                                         {"no order of orphans", "ss2"}};
   for (const auto& [defect, kinds] : defects) EXPECT_NE(ProtocolModel(kinds, defect).search_states(), "") << defect;
 }
 
