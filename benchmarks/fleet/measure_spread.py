@@ -15,7 +15,9 @@ sys.path.insert(0, str(Path(__file__).resolve().parents[2] / "tests/system"))
 from local_fleet import TENANT, LocalFleet, create_fleet, link_nodes, run_crossflow, wait_until  # noqa: E402
 
 
-def add_torus(fleet: LocalFleet, plane_count: int, plane_size: int, station_count: int, uplink_mbps: float) -> None:
+def add_torus(
+    fleet: LocalFleet, plane_count: int, plane_size: int, station_count: int, uplink_mbps: float, downlink_mbps: float
+) -> None:
     satellites = [
         fleet.add_node(f"sat-{index}", "satellite", domain=f"domain-{index // 60}", poll_interval_ms=10)
         for index in range(plane_count * plane_size)
@@ -28,7 +30,11 @@ def add_torus(fleet: LocalFleet, plane_count: int, plane_size: int, station_coun
     for index in range(station_count):
         station = fleet.add_node(f"station-{index}", "station")
         link_nodes(station, ground, 1000, delay_ms=20)
-        link_nodes(station, satellites[index * len(satellites) // station_count], uplink_mbps, delay_ms=5, loss=0.1)
+        satellite = satellites[index * len(satellites) // station_count]
+        link_nodes(station, satellite, uplink_mbps, delay_ms=5, loss=0.1)
+        satellite.settings["ports"][-1] = {"rate_mbps": downlink_mbps, "receive_rate_mbps": uplink_mbps}
+        satellite.settings["emulation"]["links"][-1]["rate_mbps"] = downlink_mbps
+        station.settings["ports"][-1]["receive_rate_mbps"] = downlink_mbps
 
 
 def write_plan(path: Path, day_count: float) -> None:
@@ -66,7 +72,7 @@ def main() -> None:
     parser.add_argument("--plan-days", type=float, help="also publish a plan of this length for 600 satellites")
     options = parser.parse_args()
     with create_fleet() as fleet:
-        add_torus(fleet, options.planes, options.plane_size, options.stations, options.uplink_mbps)
+        add_torus(fleet, options.planes, options.plane_size, options.stations, options.uplink_mbps, options.uplink_mbps)
         fleet.start_nodes()
         for node in fleet.nodes.values():
             wait_until(lambda: all(port["peer"] for port in node.get_report()["ports"]))

@@ -1,5 +1,6 @@
 """Real processes use a station that cannot transmit, first without any return path and then with one."""
 
+import json
 import os
 import time
 
@@ -65,3 +66,29 @@ def test_station_that_restarts_without_its_ground_node_keeps_a_planned_pass(flee
     wait_until(lambda: rented.get_report()["ports"][0]["received_data_packets"] > 0, 20)
     ground.start()
     wait_until(fleet.get_release_path(transfer).exists, 30)
+
+
+def test_plan_carries_the_certificate_of_a_station_that_is_rented_after_launch(fleet):
+    source, ground = fleet.add_node("source", "satellite"), fleet.add_node("ground", "ground")
+    rented, uplink = fleet.add_node("rented", "station"), fleet.add_node("uplink", "station")
+    for station in rented, uplink:
+        link_nodes(source, station, 20)
+        link_nodes(station, ground, 100)
+    source.settings["ports"][0]["receive_rate_mbps"] = 0
+    rented.settings["ports"][0] |= {"rate_mbps": 0, "receive_rate_mbps": 20}
+    fleet.start_nodes()
+    plan_path = fleet.directory / "links.csv"
+    plan_path.write_text("start_s,end_s,node_a,terminal_a,node_b,terminal_b,rate_mbps,reverse_rate_mbps\n"
+                         "0,3600,source,0,rented,0,20,0\n0,3600,source,1,uplink,0,20,20\n"
+                         "0,3600,other,0,unknown,0,20,0\n")
+    arguments = plan_path, "--epoch", "now", "--force", "--json"
+    result = run_crossflow("plan", "publish", *arguments, env=Operator(fleet).environment)
+    assert json.loads(result.stdout)["station_certificate_count"] == 2
+    assert "no valid certificate of the receive-only stations [unknown]" in result.stderr
+    wait_until(lambda: source.send_request("GET", "/v1/fleet").json["contact_count"] == 2)
+    uplink.stop()
+    source.stop()
+    source.start()  # It has stored the certificate.
+    wait_until(lambda: rented.get_report()["ports"][0]["is_open_loop"])
+    transfer = source.send_files("-", input="x" * 25_000)[-1]
+    wait_until(fleet.get_release_path(transfer).exists)

@@ -5,10 +5,12 @@
 #include <mutex>
 #include <set>
 
+#include "base/crypto/authority_status.hpp"
 #include "base/crypto/handshake.hpp"
 
 namespace crossflow {
 
+struct AuthorityChain;
 struct InstallationKeys;
 
 /// A signature is valid only for the purpose that it was made for.
@@ -20,7 +22,8 @@ enum class SignaturePurpose : std::uint8_t {
   CommandPermit,  ///< Verifies as Receipt does.
   StreamKeys,     ///< This and the next two verify as Receipt does.
   StreamKeyRing,
-  WrappingKey
+  WrappingKey,
+  AuthorityChange  ///< Made with a CA's own key. See AuthorityChain::verify_change().
 };
 
 /// Thread-safe.
@@ -32,6 +35,11 @@ class SignatureVerifier {
   /// it may sign for `purpose`, and `signature` matches. No clock is involved.
   virtual Result<NodeIdentity> verify(SignaturePurpose purpose, ByteView message, ByteView signature,
                                       ByteView certificate) const = 0;
+
+  /// Null for simulated credentials, whose CA cannot be replaced.
+  [[nodiscard]] virtual std::shared_ptr<const AuthorityChain> get_authorities() const { return nullptr; }
+  /// True if a CA is retired, and `certificate` is not valid.
+  [[nodiscard]] virtual bool is_retired(ByteView /*certificate*/) const { return false; }
 
   /// Adds to the IDs whose handshakes and signatures are refused. Established sessions are the caller's to end.
   void add_revoked(NodeId id);
@@ -67,6 +75,8 @@ class Credentials : public SignatureVerifier {
   [[nodiscard]] virtual const InstallationKeys& get_installation_keys() const = 0;
   /// Fills `secret` with new key material. Only simulated credentials use `seed`, which differs for each call.
   virtual void generate_secret(MutableByteView secret, std::uint64_t seed) const = 0;
+  /// Returns the IDs of the peers whose accepted certificates `chain` retires. Their sessions are the caller's to end.
+  virtual std::set<NodeId> set_authorities(const AuthorityChain& /*chain*/) { return {}; }
   /// Returns at most 72 bytes.
   [[nodiscard]] virtual Bytes sign(SignaturePurpose purpose, ByteView message) const = 0;
 };

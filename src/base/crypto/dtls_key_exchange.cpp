@@ -5,6 +5,7 @@
 #include <limits>
 
 #include "base/crypto/key_update.hpp"
+#include "base/crypto/x509_verifier.hpp"
 
 namespace crossflow {
 namespace {
@@ -33,7 +34,11 @@ class DtlsKeyExchange final : public KeyExchange {
     const auto* connection =
         static_cast<SSL*>(X509_STORE_CTX_get_ex_data(store_context, SSL_get_ex_data_X509_STORE_CTX_idx()));
     auto& exchange = *static_cast<DtlsKeyExchange*>(SSL_get_app_data(connection));
-    exchange.peer_ = exchange.authorizer_(*X509_STORE_CTX_get0_cert(store_context));
+    exchange.peer_certificates_ = {encode_certificate(*X509_STORE_CTX_get0_cert(store_context))};
+    const STACK_OF(X509)* const presented = X509_STORE_CTX_get0_untrusted(store_context);  // Starts with that one.
+    for (int index = 1; index < std::min<int>(sk_X509_num(presented), kMaxAuthorityCount); ++index)
+      exchange.peer_certificates_.push_back(encode_certificate(*sk_X509_value(presented, index)));
+    exchange.peer_ = exchange.authorizer_(exchange.peer_certificates_);
     if (exchange.peer_->has_value()) return 1;
     X509_STORE_CTX_set_error(store_context, X509_V_ERR_CERT_REJECTED);
     return 0;
@@ -54,9 +59,10 @@ class DtlsKeyExchange final : public KeyExchange {
     return make_error(ErrorCode::Unauthenticated, "the DTLS handshake failed: {}", reason);
   }
 
-  SessionKeys export_session_keys() {
+  Result<std::optional<SessionKeys>> export_session_keys() {
     CROSSFLOW_CHECK(peer_ && peer_->has_value());
-    TrafficSecret keys[2];  // The initiator sends with the first.
+    RETURN_IF_ERROR(authorizer_(peer_certificates_));  // Their CA may have been retired since an earlier flight.
+    TrafficSecret keys[2];                             // The initiator sends with the first.
     CROSSFLOW_CHECK(SSL_export_keying_material(connection_.get(), reinterpret_cast<std::uint8_t*>(keys), sizeof keys,
                                                kExporterLabel.data(), kExporterLabel.size(), nullptr, 0, 0) == 1);
     const int send_index = SSL_is_server(connection_.get());
@@ -67,14 +73,17 @@ class DtlsKeyExchange final : public KeyExchange {
 
   OpensslPointer<SSL> connection_;
   PeerAuthorizer authorizer_;
+  std::vector<Bytes> peer_certificates_;
   std::optional<Result<NodeIdentity>> peer_;  // Set once the peer's certificate has arrived.
 };
 
 }  // namespace
 
-OpensslPointer<SSL_CTX> make_dtls_context(X509& certificate, EVP_PKEY& private_key) {
+OpensslPointer<SSL_CTX> make_dtls_context(X509& certificate, EVP_PKEY& private_key, std::span<const Bytes> successors) {
   auto context = own_object(SSL_CTX_new(DTLS_method()));
   CROSSFLOW_CHECK(SSL_CTX_use_cert_and_key(context.get(), &certificate, &private_key, nullptr, 1) == 1);
+  for (const Bytes& successor : successors)
+    CROSSFLOW_CHECK(SSL_CTX_add1_chain_cert(context.get(), parse_certificate_der(successor).value().get()) == 1);
   CROSSFLOW_CHECK(SSL_CTX_set_min_proto_version(context.get(), DTLS1_2_VERSION) == 1);
   CROSSFLOW_CHECK(SSL_CTX_set_max_proto_version(context.get(), DTLS1_2_VERSION) == 1);
   CROSSFLOW_CHECK(SSL_CTX_set_cipher_list(context.get(), "ECDHE-ECDSA-AES256-GCM-SHA384") == 1);

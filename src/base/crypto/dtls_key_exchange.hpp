@@ -8,11 +8,11 @@
 
 namespace crossflow {
 
-/// Decides whether the holder of a certificate may be a neighbor.
-using PeerAuthorizer = std::function<Result<NodeIdentity>(X509& certificate)>;
+/// Decides whether the holder of the first of `certificates` may be a neighbor. The others are those of successor CAs.
+using PeerAuthorizer = std::function<Result<NodeIdentity>(std::span<const Bytes> certificates)>;
 
-/// `private_key` must match `certificate`.
-OpensslPointer<SSL_CTX> make_dtls_context(X509& certificate, EVP_PKEY& private_key);
+/// `private_key` must match `certificate`. Each handshake also presents `successors`.
+OpensslPointer<SSL_CTX> make_dtls_context(X509& certificate, EVP_PKEY& private_key, std::span<const Bytes> successors);
 std::unique_ptr<KeyExchange> make_dtls_key_exchange(SSL_CTX& context, bool is_initiator, PeerAuthorizer authorizer);
 
 }  // namespace crossflow

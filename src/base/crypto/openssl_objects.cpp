@@ -35,6 +35,25 @@ Result<OpensslPointer<X509>> parse_certificate_pem(std::string_view pem) {
   return certificate;
 }
 
+Result<std::vector<Bytes>> parse_certificates_pem(std::string_view pem) {
+  const auto input = open_text(pem);
+  std::vector<Bytes> certificates;
+  ERR_clear_error();
+  while (const OpensslPointer<X509> certificate{PEM_read_bio_X509(input.get(), nullptr, refuse_passphrase, nullptr)})
+    certificates.push_back(encode_certificate(*certificate));
+  const bool has_ended = ERR_GET_REASON(ERR_peek_last_error()) == PEM_R_NO_START_LINE;
+  const std::string reason = take_openssl_error();
+  if (has_ended && !certificates.empty()) return certificates;
+  return make_error(ErrorCode::InvalidArgument, "not a PEM certificate ({})", reason);
+}
+
+Bytes encode_certificate(const X509& certificate) {
+  Bytes encoded(i2d_X509(&certificate, nullptr));
+  std::uint8_t* position = encoded.data();
+  CROSSFLOW_CHECK(i2d_X509(&certificate, &position) > 0);
+  return encoded;
+}
+
 Result<OpensslPointer<EVP_PKEY>> parse_private_key_pem(std::string_view pem) {
   OpensslPointer<EVP_PKEY> key(PEM_read_bio_PrivateKey(open_text(pem).get(), nullptr, refuse_passphrase, nullptr));
   if (!key) {

@@ -8,6 +8,7 @@
 #include <memory>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "base/core/bytes.hpp"
 
@@ -43,6 +44,9 @@ std::string take_openssl_error();
 OpensslPointer<EVP_PKEY> generate_key();
 Result<OpensslPointer<EVP_PKEY>> parse_public_key_pem(std::string_view pem);
 Result<OpensslPointer<X509>> parse_certificate_pem(std::string_view pem);
+/// Returns the DER form of each certificate in `pem`, and at least one.
+Result<std::vector<Bytes>> parse_certificates_pem(std::string_view pem);
+Bytes encode_certificate(const X509& certificate);
 Result<OpensslPointer<EVP_PKEY>> parse_private_key_pem(std::string_view pem);
 std::string format_certificate_pem(const X509& certificate);
 std::string format_private_key_pem(const EVP_PKEY& key);

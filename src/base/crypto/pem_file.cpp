@@ -8,7 +8,7 @@
 namespace crossflow {
 namespace {
 
-/// ca.crt grows by about 60 bytes with each revocation.
+/// ca.crt grows by about 60 bytes with each revocation, and by 70 with each certificate of a retired CA.
 constexpr std::size_t kMaxPemFileBytes = 1 << 20;
 
 template <typename Parser>

@@ -6,44 +6,55 @@
 #include "base/crypto/pem_file.hpp"
 #include "base/crypto/revocation_list.hpp"
 #include "base/crypto/secure_random.hpp"
+#include "base/crypto/sha256.hpp"
 #include "base/crypto/x509_verifier.hpp"
 
 namespace crossflow {
 namespace {
 
-Bytes encode_certificate(X509& certificate) {
-  Bytes encoded(i2d_X509(&certificate, nullptr));
-  std::uint8_t* position = encoded.data();
-  CROSSFLOW_CHECK(i2d_X509(&certificate, &position) > 0);
-  return encoded;
-}
-
-/// Implements verify() for SignatureVerifier or for Credentials.
+/// Implements SignatureVerifier, alone or as a part of Credentials.
 template <typename Interface>
 class WithX509Verifier : public Interface {
  public:
-  explicit WithX509Verifier(X509& ca_certificate) : verifier_(ca_certificate) {}
+  explicit WithX509Verifier(const AuthorityChain& chain) : verifier_(std::make_shared<X509Verifier>(chain)) {}
 
   Result<NodeIdentity> verify(SignaturePurpose purpose, ByteView message, ByteView signature,
                               ByteView certificate) const final {
-    ASSIGN_OR_RETURN(const auto subject, verifier_.verify_signature(purpose, message, signature, certificate));
+    ASSIGN_OR_RETURN(const auto subject, get_verifier()->verify_signature(purpose, message, signature, certificate));
     return authorize_signer(subject, purpose, *this);
   }
 
+  std::shared_ptr<const AuthorityChain> get_authorities() const final {
+    const auto verifier = get_verifier();
+    return {verifier, &verifier->get_chain()};
+  }
+
+  bool is_retired(ByteView certificate) const final {
+    const auto verifier = get_verifier();
+    return verifier->get_chain().retired_count > 0 && !verifier->get_signer(certificate);
+  }
+
  protected:
-  X509Verifier verifier_;
+  std::shared_ptr<const X509Verifier> get_verifier() const {
+    const std::lock_guard lock(mutex_);
+    return verifier_;
+  }
+
+  mutable std::mutex mutex_;
+  std::shared_ptr<const X509Verifier> verifier_;
 };
 
 class X509Credentials final : public WithX509Verifier<Credentials> {
  public:
-  X509Credentials(X509& ca_certificate, X509& certificate, OpensslPointer<EVP_PKEY> private_key, NodeIdentity identity,
-                  InstallationKeys installation_keys)
-      : WithX509Verifier(ca_certificate),
-        identity_(std::move(identity)),
+  X509Credentials(const AuthorityChain& chain, X509& certificate, const X509Verifier::Signer& signer,
+                  OpensslPointer<EVP_PKEY> private_key, InstallationKeys installation_keys)
+      : WithX509Verifier(chain),
+        identity_(signer.subject.identity),
         installation_keys_(std::move(installation_keys)),
         certificate_(encode_certificate(certificate)),
         private_key_(std::move(private_key)),
-        dtls_context_(make_dtls_context(certificate, *private_key_)) {}
+        dtls_context_(make_dtls_context(certificate, *private_key_,
+                                        std::span(chain.certificates).subspan(1, signer.issuer_index))) {}
 
   const NodeIdentity& get_identity() const override { return identity_; }
   ByteView get_certificate() const override { return certificate_; }
@@ -51,9 +62,9 @@ class X509Credentials final : public WithX509Verifier<Credentials> {
 
   std::unique_ptr<Handshake> start_handshake(bool is_initiator, std::size_t max_datagram_bytes, std::uint64_t,
                                              TimePoint now) const override {
-    const auto authorizer = [this](X509& certificate) -> Result<NodeIdentity> {
-      ASSIGN_OR_RETURN(const auto subject, verifier_.verify_certificate(certificate));
-      return authorize_peer(subject, *this);
+    const auto authorizer = [this](std::span<const Bytes> certificates) {
+      return authorize_certificate(certificates.front(), certificates.subspan(1))
+          .map([](const X509Verifier::Signer& peer) { return peer.subject.identity; });
     };
     return std::make_unique<FlightHandshake>(make_dtls_key_exchange(*dtls_context_, is_initiator, authorizer),
                                              is_initiator, max_datagram_bytes, now);
@@ -74,21 +85,40 @@ class X509Credentials final : public WithX509Verifier<Credentials> {
   void generate_secret(MutableByteView secret, std::uint64_t) const override { fill_secure_random(secret); }
 
   Bytes sign(SignaturePurpose purpose, ByteView message) const override {
-    const Digest digest = compute_signed_digest(purpose, message);
-    const auto context = own_object(EVP_PKEY_CTX_new(private_key_.get(), nullptr));
-    Bytes signature(EVP_PKEY_get_size(private_key_.get()));
-    std::size_t size = signature.size();
-    CROSSFLOW_CHECK(EVP_PKEY_sign_init(context.get()) == 1);
-    CROSSFLOW_CHECK(EVP_PKEY_sign(context.get(), signature.data(), &size, digest.data(), digest.size()) == 1);
-    signature.resize(size);
-    return signature;
+    return sign_message(*private_key_, purpose, message);
+  }
+
+  std::set<NodeId> set_authorities(const AuthorityChain& chain) override {
+    const std::lock_guard lock(mutex_);
+    verifier_ = std::make_shared<X509Verifier>(chain);
+    std::set<NodeId> retired_ids;
+    for (const auto& [hash, issuer_index, id] : accepted_peers_) {
+      if (chain.is_retired(issuer_index, hash)) retired_ids.insert(id);
+    }
+    std::erase_if(accepted_peers_, [&](const auto& peer) { return chain.is_retired(get<1>(peer), get<0>(peer)); });
+    return retired_ids;
   }
 
  private:
+  /// With `successors`, a node that has missed a replacement of the CA still gets the link over which it learns of it.
+  Result<X509Verifier::Signer> authorize_certificate(ByteView certificate, std::span<const Bytes> successors) const {
+    const auto verifier = get_verifier();
+    Result<X509Verifier::Signer> peer = verifier->get_signer(certificate);
+    if (!peer && !successors.empty()) {
+      AuthorityChain chain = verifier->get_chain();
+      chain.add_successors(successors);
+      peer = X509Verifier(std::move(chain)).get_signer(certificate);
+    }
+    RETURN_IF_ERROR(peer);
+    RETURN_IF_ERROR(authorize_peer(peer->subject, *this));
+    const std::lock_guard lock(mutex_);
+    accepted_peers_.emplace(compute_sha256(certificate), peer->issuer_index, peer->subject.identity.id);
+    return peer;
+  }
+
   Result<OneWayKey> make_one_way_key(ByteView certificate, const auto& derive_secret) const {
-    ASSIGN_OR_RETURN(const auto peer, verifier_.get_signer(certificate));
-    OneWayKey key;
-    ASSIGN_OR_RETURN(key.peer, authorize_peer(peer.subject, *this));
+    ASSIGN_OR_RETURN(const auto peer, authorize_certificate(certificate, /*successors=*/{}));
+    OneWayKey key{peer.subject.identity};
     ASSIGN_OR_RETURN(TrafficSecret secret, derive_secret(*peer.public_key, key));
     key.cipher = make_updating_cipher(secret);
     OPENSSL_cleanse(secret.data(), secret.size());
@@ -100,19 +130,23 @@ class X509Credentials final : public WithX509Verifier<Credentials> {
   Bytes certificate_;
   OpensslPointer<EVP_PKEY> private_key_;
   OpensslPointer<SSL_CTX> dtls_context_;
+  // The hash, issuer index and ID of each certificate. Guarded by mutex_.
+  mutable std::set<std::tuple<Digest, std::size_t, NodeId>> accepted_peers_;
 };
 
 }  // namespace
 
 Result<std::unique_ptr<Credentials>> make_credentials(const PemCredentials& pem) {
-  ASSIGN_OR_RETURN(const auto ca_certificate, parse_certificate_pem(pem.ca_certificate));
-  ASSIGN_OR_RETURN(const auto certificate, parse_certificate_pem(pem.certificate));
-  ASSIGN_OR_RETURN(auto private_key, parse_private_key_pem(pem.private_key));
-  ASSIGN_OR_RETURN(auto subject, X509Verifier(*ca_certificate).verify_certificate(*certificate));
-  RETURN_IF_ERROR(check_key_pair(*certificate, *private_key));
-  if (std::cmp_greater(i2d_X509(certificate.get(), nullptr), kMaxCertificateBytes)) {
+  ASSIGN_OR_RETURN(AuthorityChain chain, parse_authority_chain(pem.ca_certificate));
+  ASSIGN_OR_RETURN(const std::vector<Bytes> certificates, parse_certificates_pem(pem.certificate));
+  if (certificates.front().size() > kMaxCertificateBytes)
     return make_error(ErrorCode::InvalidArgument, "the certificate exceeds {} bytes", kMaxCertificateBytes);
-  }
+  chain.add_successors(std::span(certificates).subspan(1));  // The CA file can be older than the certificate.
+  ASSIGN_OR_RETURN(const auto certificate, parse_certificate_der(certificates.front()));
+  ASSIGN_OR_RETURN(auto private_key, parse_private_key_pem(pem.private_key));
+  ASSIGN_OR_RETURN(const auto signer, X509Verifier(chain).get_signer(certificates.front()));
+  const CertificateSubject& subject = signer.subject;
+  RETURN_IF_ERROR(check_key_pair(*certificate, *private_key));
   ASSIGN_OR_RETURN(const RevocationTimes revocations, parse_revocations(pem.ca_certificate));
   ASSIGN_OR_RETURN(InstallationKeys installation_keys, parse_installation_keys(pem.ca_certificate, pem.private_key));
   if (subject.identity.role == Role::Ground && !subject.is_operator && installation_keys.newest_public_key &&
@@ -121,8 +155,8 @@ Result<std::unique_ptr<Credentials>> make_credentials(const PemCredentials& pem)
                       "the ground node's key lacks the 'Installation-Key:' line that the CA file has; issue the key "
                       "with this version, and copy the whole file");
   }
-  auto credentials = std::make_unique<X509Credentials>(*ca_certificate, *certificate, std::move(private_key),
-                                                       std::move(subject.identity), std::move(installation_keys));
+  auto credentials = std::make_unique<X509Credentials>(chain, *certificate, signer, std::move(private_key),
+                                                       std::move(installation_keys));
   for (const auto& [id, time] : revocations) credentials->add_revoked(id);
   return credentials;
 }
@@ -152,10 +186,8 @@ Result<NodeIdentity> read_certificate_identity(ByteView certificate) {
   return read_certificate_subject(*parsed).map([](const CertificateSubject& subject) { return subject.identity; });
 }
 
-Result<std::unique_ptr<SignatureVerifier>> load_signature_verifier(const std::filesystem::path& ca_certificate) {
-  ASSIGN_OR_RETURN(const std::string pem, read_certificate_file(ca_certificate));
-  ASSIGN_OR_RETURN(const auto certificate, parse_certificate_pem(pem));
-  return std::make_unique<WithX509Verifier<SignatureVerifier>>(*certificate);
+std::unique_ptr<SignatureVerifier> make_signature_verifier(const AuthorityChain& chain) {
+  return std::make_unique<WithX509Verifier<SignatureVerifier>>(chain);
 }
 
 }  // namespace crossflow

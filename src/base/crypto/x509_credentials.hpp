@@ -27,7 +27,7 @@ Result<std::unique_ptr<Credentials>> make_credentials(const PemCredentials& pem)
 /// As make_credentials(). Also refuses a private key file that all users can access.
 Result<std::unique_ptr<Credentials>> load_credentials(const CredentialFiles& files);
 /// For programs that check receipts and have no key. Applies no revocations, because earlier signatures stay valid.
-Result<std::unique_ptr<SignatureVerifier>> load_signature_verifier(const std::filesystem::path& ca_certificate);
+std::unique_ptr<SignatureVerifier> make_signature_verifier(const AuthorityChain& chain);
 /// Returns the subject and the form that Credentials::get_certificate() has. Does not verify the issuer.
 Result<std::pair<NodeIdentity, Bytes>> load_peer_certificate(const std::filesystem::path& path);
 /// Returns the subject of a result of Credentials::get_certificate(). Does not verify the issuer.

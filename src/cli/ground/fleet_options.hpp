@@ -27,9 +27,13 @@ inline void add_publishing_options(CLI::App& command, FleetOptions& options) {
       ->default_val(std::string(kDefaultOperatorName));
 }
 
+inline void add_json_option(CLI::App& command, FleetOptions& options) {
+  command.add_flag("--json", options.prints_json, "Print one JSON object");
+}
+
 inline void add_showing_options(CLI::App& command, FleetOptions& options) {
   add_socket_option(command, options);
-  command.add_flag("--json", options.prints_json, "Print one JSON object");
+  add_json_option(command, options);
 }
 
 }  // namespace crossflow

@@ -1,3 +1,4 @@
+#include <nlohmann/json.hpp>
 #include <set>
 
 #include "cli/common/exit_code.hpp"
@@ -11,6 +12,8 @@ struct KeysOptions {
   FleetOptions fleet;
   std::string role;
   std::vector<std::string> names;
+  std::string step;
+  bool is_forced = false;
 };
 
 Result<> create_authority(const KeysOptions& options) {
@@ -39,8 +42,18 @@ Result<> issue_keys(const KeysOptions& options) {
 
 Result<> list_keys(const KeysOptions& options) {
   ASSIGN_OR_RETURN(const auto keys, list_issued_keys(options.fleet.key_directory));
+  if (options.fleet.prints_json) {
+    auto entries = nlohmann::ordered_json::array();
+    for (const auto& [subject, is_revoked, certificate] : keys)
+      entries.push_back({{"id", subject.identity.id},
+                         {"role", get_role_name(subject)},
+                         {"name", subject.identity.name},
+                         {"is_revoked", is_revoked}});
+    fmt::print("{}\n", nlohmann::ordered_json{{"keys", entries}}.dump());
+    return {};
+  }
   fmt::print("{:<10}  {:<9}  {}\n", "ID", "ROLE", "NAME");
-  for (const auto& [subject, is_revoked] : keys) {
+  for (const auto& [subject, is_revoked, certificate] : keys) {
     fmt::print("{:<10}  {:<9}  {}{}\n", subject.identity.id, get_role_name(subject), subject.identity.name,
                is_revoked ? "  (revoked)" : "");
   }
@@ -65,10 +78,10 @@ void add_keys_commands(CLI::App& app, int& exit_code) {
   CLI::App* const issue = add_command("issue", "Create a key and a certificate for each name", issue_keys);
   issue->add_option("--role", options->role, "satellite, station, ground or operator")->required();
   issue->add_option("name", options->names, "Names of the nodes or operators")->required();
-  add_command("list", "List the issued certificates", list_keys);
+  add_json_option(*add_command("list", "List the issued certificates", list_keys), options->fleet);
   CLI::App* const revoke = add_command("revoke", "Permanently exclude certificates from the fleet", revoke_keys);
   revoke->add_option("name", options->names, "Names, or id:ID, of the nodes or operators")->required();
-  add_socket_option(*revoke, options->fleet);
+  add_showing_options(*revoke, options->fleet);
 }
 
 }  // namespace crossflow

@@ -109,6 +109,7 @@ void add_plan_commands(CLI::App& app, int& exit_code) {
       ->required();
   publish->add_flag("--force", options->is_forced, "Accept nodes and terminals that are not known to exist");
   add_publishing_options(*publish, options->fleet);
+  add_json_option(*publish, options->fleet);
   publish->callback([options, &exit_code] { exit_code = report_result(run_publish(*options)); });
 
   CLI::App* const show = plan->add_subcommand("show", "Show which plan a node uses");

@@ -71,6 +71,7 @@ void add_policy_commands(CLI::App& app, int& exit_code) {
     command->add_flag("--unordered", options->may_be_unordered,
                       "Publish even without the catalog, at the risk of overriding a concurrent change");
     add_publishing_options(*command, options->fleet);
+    add_json_option(*command, options->fleet);
     command->callback([options, &exit_code] { exit_code = report_result(change_policy(*options)); });
   }
 

@@ -42,6 +42,8 @@ std::string encode_fleet_report(const NodeIdentity& identity, const FleetAgent& 
               {"time_ms", WallTime::clock::now().time_since_epoch() / 1ms},
               {"neighbor_count", status.neighbor_count},
               {"policy_hash", format_short_hash(status.policy_hash)},
+              {"ca_step", get_authority_step_name(static_cast<std::size_t>(status.authority.step))},
+              {"ca_id", format_short_hash(status.authority.newest_id)},
               {"tenants", Json::array()},
               {"settings", Json::array()},
               {"revoked", Json::array()},

@@ -41,6 +41,8 @@ struct FleetAgent::State {
   std::uint64_t applied_sequence_number = 0;
   std::size_t applied_revocation_count = 0;
   std::uint64_t policy_version = 0;
+  std::uint64_t applied_authority_version = 0;
+  AuthorityStatus authority_status;
 
   OptionalTime store_time;  // Set while the replica has changes that no write has started to store.
   bool is_storing = false;
@@ -50,6 +52,7 @@ struct FleetAgent::State {
 FleetAgent::FleetAgent(FleetAgentSettings settings, Credentials& credentials, FileSystem& file_system,
                        Executor& executor, FleetTransport& transport)
     : state_(new State{std::move(settings), credentials, file_system, executor, transport}) {
+  if (const auto chain = credentials.get_authorities()) state_->authority_status = chain->get_status();
   load_policy();
   state_->plan_exchange.emplace(
       PlanStore(file_system, state_->settings.directory, credentials, state_->settings.port_count), executor, transport,
@@ -145,6 +148,7 @@ void FleetAgent::apply_replica() {
   if (std::exchange(state.applied_sequence_number, sequence_number) == sequence_number) return;
   state.store_time = TimePoint::min();
   state.policy_version = state.replica.find_latest_version();
+  apply_authorities();
 
   FleetPolicy policy = state.replica.get_effective_policy(*state.settings.configured_policy);
   if (policy != *state.effective_policy) {
@@ -158,6 +162,17 @@ void FleetAgent::apply_replica() {
   if (!state.plan_exchange) return;
   state.plan_exchange->set_min_plan_version(state.replica.get_min_plan_version());
   state.plan_exchange->handle_revocation();
+}
+
+void FleetAgent::apply_authorities() {
+  State& state = *state_;
+  const AuthorityChanges& changes = state.replica.get_authority_changes();
+  if (std::exchange(state.applied_authority_version, changes.get_version()) == changes.get_version()) return;
+  const std::shared_ptr<const AuthorityChain> chain = changes.get_verifier().get_authorities();
+  state.authority_status = chain->get_status();
+  state.changes.retired_peer_ids.merge(state.credentials.set_authorities(*chain));
+  state.stream_key_replica.handle_authority_change();
+  if (state.plan_exchange) state.plan_exchange->handle_revocation();
 }
 
 void FleetAgent::store_policy() {
@@ -191,6 +206,7 @@ FleetChanges FleetAgent::poll(TimePoint now) {
   state.operations_router.poll(now);
   state.policy_exchange.send_messages(now);
   state.changes.contacts = state.plan_exchange->poll(now);
+  if (state.changes.contacts) state.changes.station_certificates = state.plan_exchange->get_station_certificates();
   return std::exchange(state.changes, {});
 }
 
@@ -232,7 +248,8 @@ FleetStatus FleetAgent::get_status() const {
           .plan = plan,
           .error_count = state_->errors.count,
           .last_error = state_->errors.last_message,
-          .stream_key = state_->stream_key_replica.is_valid() ? StreamKeyKind::Daily : StreamKeyKind::None};
+          .stream_key = state_->stream_key_replica.is_valid() ? StreamKeyKind::Daily : StreamKeyKind::None,
+          .authority = state_->authority_status};
 }
 
 }  // namespace crossflow

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <memory>
+#include <set>
 
 #include "base/core/component_fault.hpp"
 #include "base/core/policy.hpp"
@@ -34,7 +35,9 @@ struct FleetAgentSettings {
 struct FleetChanges {
   std::shared_ptr<const FleetPolicy> policy;  ///< Null if unchanged.
   std::optional<std::vector<PlannedContact>> contacts;
-  bool has_new_revocations = false;  ///< The credentials already have them; the node ends the affected sessions.
+  StationCertificates station_certificates;  ///< Set with `contacts`.
+  bool has_new_revocations = false;   ///< The credentials already have them; the node ends the affected sessions.
+  std::set<NodeId> retired_peer_ids;  ///< The node ends their sessions too.
 };
 
 /// Runs on the node's thread. A document that the disk lost or damaged comes from a neighbor again.
@@ -79,6 +82,7 @@ class FleetAgent {
 
   void load_policy();
   void apply_replica();
+  void apply_authorities();
   void store_policy();
 
   std::unique_ptr<State> state_;

@@ -131,6 +131,13 @@ void StreamKeyReplica::publish_keys(const AnnouncedKeys& keys, WallTime now) {
   errors_.record_failure(merge_document(document));
 }
 
+void StreamKeyReplica::handle_authority_change() {
+  version_ = 0;
+  for (auto& [port, neighbor] : neighbors_) neighbor.needs_version = true;
+  if (fleet::SignedDocument document; keys_ && document.ParseFromString(document_))
+    std::ignore = merge_document(document);
+}
+
 void StreamKeyReplica::poll(TimePoint now) {
   // A stolen key could have signed the highest version.
   if (is_valid() && credentials_.is_revoked(signer_id_)) {

@@ -40,6 +40,8 @@ class StreamKeyReplica {
   void handle_announcement(const std::string& document);
   /// Replaces any other keys, unless only a stolen key can have made their version. Only a ground node may call it.
   void publish_keys(const AnnouncedKeys& keys, WallTime now);
+  /// Verifies the keys' signer again, and requests keys that the previous CAs may have made this node refuse.
+  void handle_authority_change();
   void poll(TimePoint now);
   [[nodiscard]] OptionalTime get_wake_time() const { return is_saving_ ? std::nullopt : save_time_; }
 

@@ -6,6 +6,7 @@
 #include "base/crypto/key_generation.hpp"
 #include "base/crypto/openssl_objects.hpp"
 #include "base/crypto/secure_random.hpp"
+#include "base/crypto/x509_verifier.hpp"
 
 namespace crossflow {
 namespace {
@@ -39,29 +40,50 @@ void sign_certificate(X509& certificate, const X509& issuer, EVP_PKEY& issuer_ke
   CROSSFLOW_CHECK(X509_sign(&certificate, &issuer_key, EVP_sha256()) > 0);
 }
 
+OpensslPointer<X509> make_unsigned_authority(EVP_PKEY& key) {
+  std::array<std::uint8_t, 4> name_suffix;  // Lets an operator tell two CAs apart.
+  fill_secure_random(name_suffix);
+  auto certificate = make_unsigned_certificate(kAuthoritySerialNumber, "Crossflow CA " + to_hex(name_suffix), key);
+  add_extension(*certificate, NID_basic_constraints, "critical,CA:TRUE,pathlen:0");
+  add_extension(*certificate, NID_key_usage, "critical,keyCertSign");
+  return certificate;
+}
+
 }  // namespace
 
 struct CertificateAuthority::State {
-  OpensslPointer<X509> certificate;
+  AuthorityChain chain;
+  OpensslPointer<X509> certificate;  // That of the current CA.
   OpensslPointer<EVP_PKEY> private_key;
   InstallationKeys installation_keys;
 };
 
 CertificateAuthority CertificateAuthority::create() {
   auto key = generate_key();
-  std::array<std::uint8_t, 4> name_suffix;  // Lets an operator tell two CAs apart.
-  fill_secure_random(name_suffix);
-  auto certificate = make_unsigned_certificate(kAuthoritySerialNumber, "Crossflow CA " + to_hex(name_suffix), *key);
-  add_extension(*certificate, NID_basic_constraints, "critical,CA:TRUE,pathlen:0");
-  add_extension(*certificate, NID_key_usage, "critical,keyCertSign");
+  auto certificate = make_unsigned_authority(*key);
   sign_certificate(*certificate, *certificate, *key);
-  return CertificateAuthority(
-      std::make_shared<State>(State{std::move(certificate), std::move(key), generate_installation_key()}));
+  return CertificateAuthority(std::make_shared<State>(State{
+      {{encode_certificate(*certificate)}}, std::move(certificate), std::move(key), generate_installation_key()}));
 }
+
+std::string CertificateAuthority::create_successor() const {
+  const auto key = generate_key();
+  const auto certificate = make_unsigned_authority(*key);
+  sign_certificate(*certificate, *state_->certificate, *state_->private_key);
+  return format_private_key_pem(*key) + format_certificate_pem(*certificate) +
+         state_->installation_keys.format_private_lines();
+}
+
+Bytes CertificateAuthority::sign_change(ByteView message) const {
+  return sign_message(*state_->private_key, SignaturePurpose::AuthorityChange, message);
+}
+
+const AuthorityChain& CertificateAuthority::get_chain() const { return state_->chain; }
 
 Result<CertificateAuthority> CertificateAuthority::parse(std::string_view certificate_pem,
                                                          std::string_view private_key_pem) {
-  ASSIGN_OR_RETURN(auto certificate, parse_certificate_pem(certificate_pem));
+  ASSIGN_OR_RETURN(AuthorityChain chain, parse_authority_chain(std::string(certificate_pem)));
+  ASSIGN_OR_RETURN(auto certificate, parse_certificate_der(chain.certificates[chain.current_index]));
   ASSIGN_OR_RETURN(auto key, parse_private_key_pem(private_key_pem));
   RETURN_IF_ERROR(check_key_pair(*certificate, *key));
   if (X509_check_ca(certificate.get()) == 0) {
@@ -74,7 +96,7 @@ Result<CertificateAuthority> CertificateAuthority::parse(std::string_view certif
     return make_error(ErrorCode::InvalidArgument,
                       "one of the CA's two files lacks an 'Installation-Key:' line of the other");
   return CertificateAuthority(
-      std::make_shared<State>(State{std::move(certificate), std::move(key), installation_keys}));
+      std::make_shared<State>(State{std::move(chain), std::move(certificate), std::move(key), installation_keys}));
 }
 
 Result<PemCredentials> CertificateAuthority::issue_credentials(const CertificateSubject& subject) const {
@@ -91,7 +113,14 @@ Result<std::string> CertificateAuthority::issue_certificate(const CertificateSub
   add_name_entry(*certificate, NID_organizationalUnitName, get_role_name(subject));
   add_extension(*certificate, NID_key_usage, "critical,digitalSignature");
   sign_certificate(*certificate, *state_->certificate, *state_->private_key);
-  return format_certificate_pem(*certificate);
+  const std::vector<Bytes>& authorities = state_->chain.certificates;
+  const AuthorityChain issuers{{authorities.begin(), authorities.begin() + state_->chain.current_index + 1}};
+  return format_certificate_pem(*certificate) + issuers.format_additions({{authorities.front()}});
+}
+
+Result<std::unique_ptr<Credentials>> CertificateAuthority::issue_revocation_signer() const {
+  return issue_credentials({{kRevocationSignerId, Role::Ground, "ca"}, /*is_operator=*/true})
+      .and_then(make_credentials);
 }
 
 std::string CertificateAuthority::get_key_suffix(const CertificateSubject& subject) const {
@@ -100,7 +129,7 @@ std::string CertificateAuthority::get_key_suffix(const CertificateSubject& subje
 }
 
 std::string CertificateAuthority::get_certificate_pem() const {
-  return format_certificate_pem(*state_->certificate) + state_->installation_keys.format_public_line();
+  return state_->chain.format_additions({}) + state_->installation_keys.format_public_line();
 }
 
 std::string CertificateAuthority::get_private_key_pem() const {

@@ -20,6 +20,8 @@ using Durability = KeyDirectory::Durability;
 using std::filesystem::path;
 
 constexpr std::string_view kAuthorityName = "ca";
+constexpr std::string_view kNextAuthorityName = "next-ca";
+constexpr std::string_view kPreviousAuthorityName = "previous-ca";
 constexpr std::string_view kIssuedDirectory = "issued";
 /// Operators have their own range, so that node IDs are small and consecutive.
 constexpr NodeId kFirstOperatorId = 4'000'000'000;
@@ -86,6 +88,50 @@ Result<> write_key_pair(const CredentialFiles& files, std::string_view certifica
   return sync_directory(files.certificate.parent_path(), durability);
 }
 
+Result<> replace_key_file(const path& file, std::string_view text, mode_t mode) {
+  const path temporary_file = file.string() + ".tmp";
+  ::unlink(temporary_file.c_str());
+  RETURN_IF_ERROR(write_new_file(temporary_file, text, mode, Durability::Synced));
+  RETURN_IF_ERROR(get_posix_file_system().rename_path(temporary_file, file));
+  return sync_directory(file.parent_path(), Durability::Synced);
+}
+
+bool has_same_key(std::string_view first_pem, std::string_view second_pem) {
+  const auto first = parse_private_key_pem(first_pem);
+  const auto second = parse_private_key_pem(second_pem);
+  return first && second && EVP_PKEY_eq(first->get(), second->get()) == 1;
+}
+
+/// Returns the text of ca.crt, with what `chain` has beyond it.
+Result<std::string> extend_authority_file(const path& directory, const AuthorityChain& chain) {
+  ASSIGN_OR_RETURN(std::string text,
+                   read_certificate_file(get_credential_files(directory, kAuthorityName).certificate));
+  ASSIGN_OR_RETURN(const AuthorityChain recorded, parse_authority_chain(text));
+  if (!text.ends_with('\n')) text += '\n';
+  return text + chain.format_additions(recorded);
+}
+
+Result<std::vector<IssuedKey>> read_issued_certificates(const path& directory) {
+  std::error_code error;
+  std::vector<IssuedKey> keys;
+  for (std::filesystem::directory_iterator entry(directory / kIssuedDirectory, error), end; !error && entry != end;
+       entry.increment(error)) {
+    if (entry->path().extension() != ".crt") continue;
+    // An empty file is a reservation: its command is still running, or ended before it wrote the key.
+    if (std::error_code size_error; entry->file_size(size_error) == 0) continue;
+    ASSIGN_OR_RETURN(const auto certificate, read_certificate_file(entry->path()).and_then(parse_certificate_pem));
+    ASSIGN_OR_RETURN(CertificateSubject subject, read_certificate_subject(*certificate));
+    keys.push_back({.subject = std::move(subject), .certificate = encode_certificate(*certificate)});
+  }
+  if (error) {
+    return make_error(ErrorCode::InvalidArgument,
+                      "{} is not a key directory ({}); create one with 'crossflow keys init'", directory.string(),
+                      error.message());
+  }
+  std::ranges::sort(keys, {}, [](const IssuedKey& key) { return key.subject.identity.id; });
+  return keys;
+}
+
 }  // namespace
 
 CredentialFiles get_credential_files(const path& directory, std::string_view name) {
@@ -94,36 +140,59 @@ CredentialFiles get_credential_files(const path& directory, std::string_view nam
 }
 
 Result<std::vector<CertificateSubject>> list_issued_subjects(const path& directory) {
-  std::error_code error;
-  std::vector<CertificateSubject> subjects;
-  for (std::filesystem::directory_iterator entry(directory / kIssuedDirectory, error), end; !error && entry != end;
-       entry.increment(error)) {
-    if (entry->path().extension() != ".crt") continue;
-    // An empty file is a reservation: its command is still running, or ended before it wrote the key.
-    if (std::error_code size_error; entry->file_size(size_error) == 0) continue;
-    ASSIGN_OR_RETURN(const std::string pem, read_certificate_file(entry->path()));
-    ASSIGN_OR_RETURN(const auto certificate, parse_certificate_pem(pem));
-    ASSIGN_OR_RETURN(subjects.emplace_back(), read_certificate_subject(*certificate));
-  }
-  if (error) {
-    return make_error(ErrorCode::InvalidArgument,
-                      "{} is not a key directory ({}); create one with 'crossflow keys init'", directory.string(),
-                      error.message());
-  }
-  std::ranges::sort(subjects, {}, [](const CertificateSubject& subject) { return subject.identity.id; });
+  ASSIGN_OR_RETURN(const std::vector<IssuedKey> keys, read_issued_certificates(directory));
+  std::vector<CertificateSubject> subjects(keys.size());
+  std::ranges::transform(keys, subjects.begin(), &IssuedKey::subject);
   return subjects;
 }
 
 Result<std::vector<IssuedKey>> list_issued_keys(const path& directory) {
-  ASSIGN_OR_RETURN(const auto subjects, list_issued_subjects(directory));
+  ASSIGN_OR_RETURN(std::vector<IssuedKey> keys, read_issued_certificates(directory));
   ASSIGN_OR_RETURN(
       const RevocationTimes revocations,
       read_certificate_file(get_credential_files(directory, kAuthorityName).certificate).and_then(parse_revocations));
-  std::vector<IssuedKey> keys;
-  keys.reserve(subjects.size());
-  for (const CertificateSubject& subject : subjects)
-    keys.push_back({subject, revocations.contains(subject.identity.id)});
+  for (IssuedKey& key : keys) key.is_revoked = revocations.contains(key.subject.identity.id);
   return keys;
+}
+
+Result<> record_authorities(const path& directory, const AuthorityChain& chain) {
+  ASSIGN_OR_RETURN(const std::string text, extend_authority_file(directory, chain));
+  return replace_key_file(get_credential_files(directory, kAuthorityName).certificate, text, kPublicMode);
+}
+
+Result<CertificateAuthority> load_newest_authority(const path& directory, const AuthorityChain& chain) {
+  AuthorityChain switched = chain;
+  switched.current_index = static_cast<std::uint32_t>(chain.certificates.size() - 1);
+  ASSIGN_OR_RETURN(const std::string certificates, extend_authority_file(directory, switched));
+  const path next_file = get_credential_files(directory, kNextAuthorityName).private_key;
+  const Result<std::string> current_key =
+      read_private_key_file(get_credential_files(directory, kAuthorityName).private_key);
+  auto installed = CertificateAuthority::parse(certificates, current_key.value_or(""));
+  if (installed) return installed;
+  // The first key counts. Only ca.key has the installation keys of revocations that have followed the staging.
+  return read_private_key_file(next_file)
+      .and_then(
+          [&](const auto& key) { return CertificateAuthority::parse(certificates, key + current_key.value_or("")); })
+      .map_error([&](const Error& error) {
+        return Error{ErrorCode::InvalidArgument,
+                     fmt::format("this step needs the key of CA {:016x} in {}: {}", chain.get_status().newest_id,
+                                 next_file.string(), error.message)};
+      });
+}
+
+Result<> install_authority(const path& directory, const CertificateAuthority& authority) {
+  const path key_file = get_credential_files(directory, kAuthorityName).private_key;
+  const path next_file = get_credential_files(directory, kNextAuthorityName).private_key;
+  const std::string key = authority.get_private_key_pem();
+  if (const auto previous = read_private_key_file(key_file); previous && !has_same_key(*previous, key)) {
+    RETURN_IF_ERROR(
+        replace_key_file(get_credential_files(directory, kPreviousAuthorityName).private_key, *previous, kPrivateMode));
+  }
+  RETURN_IF_ERROR(replace_key_file(key_file, key, kPrivateMode));
+  RETURN_IF_ERROR(record_authorities(directory, authority.get_chain()));
+  if (!has_same_key(read_private_key_file(next_file).value_or(""), key)) return {};
+  return get_posix_file_system().remove_path(next_file).and_then(
+      [&] { return sync_directory(directory, Durability::Synced); });
 }
 
 KeyDirectory::KeyDirectory(path directory, CertificateAuthority authority, Durability durability)
@@ -166,6 +235,8 @@ NodeId& KeyDirectory::get_next_id(const CertificateSubject& subject) {
 
 Result<> KeyDirectory::check_new_name(std::string_view name) const {
   RETURN_IF_ERROR(check_subject_name(name));
+  if (name == kNextAuthorityName || name == kPreviousAuthorityName)
+    return make_error(ErrorCode::InvalidArgument, "the name {} is reserved for the replacement of the CA", name);
   return check_files_absent(get_credential_files(directory_, name));
 }
 
@@ -192,10 +263,12 @@ Result<std::string> KeyDirectory::issue_certificate(CertificateSubject& subject,
   }
 }
 
-Result<std::unique_ptr<Credentials>> KeyDirectory::issue_revocation_signer() const {
-  const CertificateSubject subject{{kRevocationSignerId, Role::Ground, std::string(kAuthorityName)},
-                                   /*is_operator=*/true};
-  return authority_.issue_credentials(subject).and_then(make_credentials);
+Result<Bytes> KeyDirectory::prepare_successor() const {
+  const path file = get_credential_files(directory_, kNextAuthorityName).private_key;
+  ASSIGN_OR_RETURN(const bool has_file, get_posix_file_system().has_path(file));
+  if (!has_file) RETURN_IF_ERROR(replace_key_file(file, authority_.create_successor(), kPrivateMode));
+  ASSIGN_OR_RETURN(const auto certificates, read_private_key_file(file).and_then(parse_certificates_pem));
+  return certificates.front();
 }
 
 Result<> KeyDirectory::record_revocation(const NodeIdentity& identity, WallTime now) const {
@@ -211,7 +284,7 @@ Result<bool> KeyDirectory::replace_installation_key(const std::set<NodeId>& revo
   std::vector<path> private_files{authority_files.private_key};
   ASSIGN_OR_RETURN(const std::vector<IssuedKey> issued, list_issued_keys(directory_));
   bool is_key_exposed = false;
-  for (const auto& [subject, is_revoked] : issued) {
+  for (const auto& [subject, is_revoked, certificate] : issued) {
     if (authority_.get_key_suffix(subject).empty()) continue;
     is_key_exposed |= revoked_ids.contains(subject.identity.id);
     if (is_revoked || revoked_ids.contains(subject.identity.id)) continue;

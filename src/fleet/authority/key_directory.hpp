@@ -15,17 +15,25 @@ inline constexpr std::string_view kDefaultOperatorName = "operator";
 
 /// Returns the paths ca.crt, NAME.crt and NAME.key in `directory`.
 CredentialFiles get_credential_files(const std::filesystem::path& directory, std::string_view name);
-/// Returns every subject that the CA in `directory` has issued, ordered by ID. Does not need the CA's private key.
+/// Returns every subject that the CAs in `directory` have issued, ordered by ID. Does not need a CA's private key.
 Result<std::vector<CertificateSubject>> list_issued_subjects(const std::filesystem::path& directory);
 
 struct IssuedKey {
   CertificateSubject subject;
   bool is_revoked = false;  ///< According to ca.crt.
+  Bytes certificate;
 };
 Result<std::vector<IssuedKey>> list_issued_keys(const std::filesystem::path& directory);
 
+/// Appends to ca.crt what `chain` has beyond it.
+Result<> record_authorities(const std::filesystem::path& directory, const AuthorityChain& chain);
+/// Returns the newest CA of `chain`, whose key is next-ca.key or ca.key, as it is after a switch. Changes no file.
+Result<CertificateAuthority> load_newest_authority(const std::filesystem::path& directory, const AuthorityChain& chain);
+/// Makes `authority` the directory's CA. Its predecessor's key becomes previous-ca.key. May be repeated after a crash.
+Result<> install_authority(const std::filesystem::path& directory, const CertificateAuthority& authority);
+
 /// Holds ca.crt, ca.key, NAME.crt and NAME.key for each subject, and issued/ID.crt, whose exclusive creation keeps IDs
-/// unique even between concurrent commands. Keys have mode 0600. No file is ever overwritten.
+/// unique even between concurrent commands. Keys have mode 0600. No subject's file is ever overwritten.
 class KeyDirectory {
  public:
   /// Skipping fsync saves seconds for a whole fleet but can lose keys in a power failure: use it only for the
@@ -43,8 +51,9 @@ class KeyDirectory {
   Result<NodeIdentity> issue_credentials(CertificateSubject subject);
   /// Records and returns the PEM certificate for a key that its holder has generated. Replaces an ID of 0 as above.
   Result<std::string> issue_certificate(CertificateSubject& subject, std::string_view public_key_pem);
-  /// Returns operator credentials with kRevocationSignerId, which exist only in memory.
-  [[nodiscard]] Result<std::unique_ptr<Credentials>> issue_revocation_signer() const;
+  /// Returns the certificate of the CA in next-ca.key, which it creates if that file is missing.
+  [[nodiscard]] Result<Bytes> prepare_successor() const;
+  [[nodiscard]] const CertificateAuthority& get_authority() const { return authority_; }
   /// Appends to ca.crt, so that a node that is installed later knows the revocation before its first link.
   Result<> record_revocation(const NodeIdentity& identity, WallTime now) const;
   /// If one of `revoked_ids` has the installation key, appends a new one to the CA's files and to the keys of the other

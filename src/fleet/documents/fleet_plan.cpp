@@ -28,13 +28,14 @@ void write_plan_id(const PlanId& id, fleet::PlanId& message) {
 Result<SignedPlan> sign_plan(const Credentials& signer, FleetPlan plan, std::uint64_t version) {
   RETURN_IF_ERROR(validate_plan(plan));
   const std::size_t block_bytes = get_block_bytes(signer, /*ancestor_count=*/0);
-  LinkBlocks blocks{.additions = encode_link_blocks(plan.node_names, std::move(plan.links), block_bytes)};
+  LinkBlocks blocks{
+      .additions = encode_link_blocks(plan.node_names, std::move(plan.links), block_bytes, plan.station_certificates)};
   return sign_link_blocks(signer, std::move(blocks), /*ancestors=*/{}, version);
 }
 
 Result<> ContactExtractor::add_block(ByteView encoded_block) {
   const std::size_t known_name_count = node_names_.size();
-  ASSIGN_OR_RETURN(const std::vector<PlannedLink> links, decode_link_block(encoded_block, node_names_));
+  ASSIGN_OR_RETURN(const std::vector<PlannedLink> links, decode_link_block(encoded_block, node_names_, certificates_));
   for (std::size_t index = known_name_count; index < node_names_.size(); ++index) {
     if (node_names_[index] == node_name_) node_index_ = index;
   }

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <compare>
+#include <map>
 #include <vector>
 
 #include "base/core/bytes.hpp"
@@ -17,6 +18,7 @@ class PlanId;
 inline constexpr std::size_t kMaxPlanChunkBytes = 16'380;  ///< With its length, a chunk fills four disk blocks.
 inline constexpr std::uint32_t kMaxPlanChunkCount = 65'536;
 inline constexpr std::size_t kMaxPlanNodeCount = 100'000;
+inline constexpr std::size_t kMaxPlanStationCount = 4096;
 /// The start of the year 2200. WallTime overflows in 2262.
 inline constexpr std::uint64_t kMaxPlanTimeMs = 7'258'118'400'000;
 
@@ -45,9 +47,13 @@ struct PlannedLink {
   std::array<End, 2> ends;
 };
 
+/// By name. A satellite needs them to send to a station that cannot answer.
+using StationCertificates = std::map<std::string, Bytes>;
+
 struct FleetPlan {
   std::vector<std::string> node_names;
   std::vector<PlannedLink> links;  ///< The links of one port must not overlap.
+  StationCertificates station_certificates;
 };
 
 struct SignedPlan {
@@ -69,12 +75,14 @@ class ContactExtractor {
   /// Call with the `links` of each chunk, in order.
   Result<> add_block(ByteView encoded_block);
   std::vector<PlannedContact> take_contacts() { return std::move(contacts_); }
+  StationCertificates take_certificates() { return std::move(certificates_); }
 
  private:
   std::string node_name_;
   std::optional<std::uint32_t> node_index_;
   std::vector<std::string> node_names_;
   std::vector<PlannedContact> contacts_;
+  StationCertificates certificates_;
 };
 
 }  // namespace crossflow

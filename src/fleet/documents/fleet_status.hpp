@@ -3,6 +3,7 @@
 
 #include <functional>
 
+#include "base/crypto/authority_status.hpp"
 #include "fleet/documents/fleet_plan.hpp"
 
 namespace crossflow {
@@ -45,6 +46,7 @@ struct FleetStatus {
   std::uint64_t error_count = 0;
   std::string last_error;
   StreamKeyKind stream_key = StreamKeyKind::None;
+  AuthorityStatus authority;
 };
 
 }  // namespace crossflow

@@ -28,6 +28,16 @@ class BlockEncoder {
     size_ += 2 + name.size();
   }
 
+  void add_certificate(const std::string& name, ByteView certificate) {
+    fleet::StationCertificate entry;
+    entry.set_name(name);
+    entry.set_certificate(to_field(certificate));
+    const std::size_t entry_bytes = 3 + entry.ByteSizeLong();
+    if (size_ + entry_bytes > block_bytes_) finish_block();
+    size_ += entry_bytes;
+    *block_.add_station_certificates() = std::move(entry);
+  }
+
   /// Links are added in the order of their start times.
   void add_link(const PlannedLink& link) {
     if (size_ >= block_bytes_) finish_block();
@@ -82,6 +92,11 @@ Result<> validate_node_name(std::string_view name, std::size_t node_index) {
   return check_subject_name(name);
 }
 
+Result<> validate_station_count(const StationCertificates& certificates) {
+  if (certificates.size() <= kMaxPlanStationCount) return {};
+  return make_error(ErrorCode::InvalidArgument, "a plan has at most {} stations", kMaxPlanStationCount);
+}
+
 bool has_consistent_columns(const fleet::LinkBlock& block) {
   const int sizes[] = {block.port_a_size(),         block.node_b_size(),      block.port_b_size(),
                        block.start_delta_ms_size(), block.duration_ms_size(), block.rate_pair_index_size()};
@@ -116,6 +131,7 @@ Result<> validate_contact_count(std::string_view node_name, std::size_t contact_
 }
 
 Result<> validate_plan(const FleetPlan& plan) {
+  RETURN_IF_ERROR(validate_station_count(plan.station_certificates));
   for (std::size_t index = 0; index < plan.node_names.size(); ++index)
     RETURN_IF_ERROR(validate_node_name(plan.node_names[index], index));
   std::vector<std::size_t> contact_counts(plan.node_names.size());
@@ -132,15 +148,17 @@ std::size_t get_block_bytes(const Credentials& signer, std::size_t ancestor_coun
 }
 
 std::vector<std::string> encode_link_blocks(std::span<const std::string> new_node_names, std::vector<PlannedLink> links,
-                                            std::size_t block_bytes) {
+                                            std::size_t block_bytes, const StationCertificates& certificates) {
   BlockEncoder encoder(block_bytes);
+  for (const auto& [name, certificate] : certificates) encoder.add_certificate(name, certificate);
   for (const std::string& name : new_node_names) encoder.add_node_name(name);
   std::ranges::sort(links, {}, &PlannedLink::start_ms);
   for (const PlannedLink& link : links) encoder.add_link(link);
   return encoder.take_blocks();
 }
 
-Result<std::vector<PlannedLink>> decode_link_block(ByteView encoded_block, std::vector<std::string>& node_names) {
+Result<std::vector<PlannedLink>> decode_link_block(ByteView encoded_block, std::vector<std::string>& node_names,
+                                                   StationCertificates& certificates) {
   ASSIGN_OR_RETURN(const auto block, fleet::decode_message<fleet::LinkBlock>(encoded_block));
   if (!has_consistent_columns(block))
     return make_error(ErrorCode::InvalidArgument, "the columns of a link block are inconsistent");
@@ -148,6 +166,9 @@ Result<std::vector<PlannedLink>> decode_link_block(ByteView encoded_block, std::
     RETURN_IF_ERROR(validate_node_name(name, node_names.size()));
     node_names.push_back(name);
   }
+  for (const fleet::StationCertificate& entry : block.station_certificates())
+    certificates[entry.name()] = to_bytes(as_byte_view(entry.certificate()));
+  RETURN_IF_ERROR(validate_station_count(certificates));
   std::vector<PlannedLink> links;
   std::uint64_t start_ms = 0;
   for (int row = 0; row < block.node_a_size(); ++row) {

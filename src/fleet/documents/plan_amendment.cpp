@@ -43,7 +43,8 @@ Result<FleetPlan> decode_own_plan(const Credentials& signer, std::span<const Byt
     if (chunk.index != index || chunk.lineage.back() != get_chunk_owner(lineage, index) ||
         chunk.signer_id != signer.get_identity().id)
       return make_error(ErrorCode::Conflict, "chunk {} belongs to another plan or signer", index);
-    ASSIGN_OR_RETURN(const auto links, decode_link_block(as_byte_view(chunk.links), plan.node_names));
+    ASSIGN_OR_RETURN(const auto links,
+                     decode_link_block(as_byte_view(chunk.links), plan.node_names, plan.station_certificates));
     for (const PlannedLink& link : links) {
       RETURN_IF_ERROR(validate_link(link, plan.node_names.size()));
       (chunk.is_removal ? removed : plan.links).push_back(link);
@@ -93,13 +94,17 @@ Result<SignedPlan> sign_amendment(const Credentials& signer, const FleetPlan& pl
     return WallTime(link.end_ms * 1ms) < now && std::ranges::all_of(link.ends, has_valid_port);
   });
 
+  StationCertificates certificates;
+  for (const auto& [name, certificate] : plan.station_certificates) {
+    if (std::exchange(current.station_certificates[name], certificate) != certificate) certificates[name] = certificate;
+  }
   current.links.insert(current.links.end(), added.begin(), added.end());
   RETURN_IF_ERROR(validate_plan(current));  // The limits also apply to the names and links that stay in place.
   const std::size_t block_bytes = get_block_bytes(signer, ancestors.size());
   LinkBlocks blocks;
   if (!removed.empty()) blocks.removals = encode_link_blocks({}, std::move(removed), block_bytes);
-  blocks.additions =
-      encode_link_blocks(std::span(current.node_names).subspan(known_name_count), std::move(added), block_bytes);
+  blocks.additions = encode_link_blocks(std::span(current.node_names).subspan(known_name_count), std::move(added),
+                                        block_bytes, certificates);
   return sign_link_blocks(signer, std::move(blocks), ancestors, version);
 }
 

@@ -154,6 +154,7 @@ void PlanExchange::set_active_plan(ActivePlan active) {
   active_plan_ = active.plan;
   contact_count_ = active.contacts.size();
   new_contacts_ = std::move(active.contacts);
+  station_certificates_ = std::move(active.station_certificates);
   activation_time_.reset();
 }
 

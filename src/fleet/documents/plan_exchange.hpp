@@ -40,6 +40,7 @@ class PlanExchange {
   std::optional<std::vector<PlannedContact>> poll(TimePoint now);
   [[nodiscard]] OptionalTime get_wake_time() const { return wake_time_; }
   [[nodiscard]] PlanStatus get_status() const;
+  [[nodiscard]] const StationCertificates& get_station_certificates() const { return station_certificates_; }
   /// Returns why the node cannot store the newest plan, or does not use a complete one, which it still forwards.
   [[nodiscard]] const std::optional<std::string>& get_refusal() const { return disk_error_ ? disk_error_ : refusal_; }
 
@@ -90,6 +91,7 @@ class PlanExchange {
   std::uint64_t min_plan_version_ = 0;
   std::size_t contact_count_ = 0;
   std::optional<std::vector<PlannedContact>> new_contacts_;
+  StationCertificates station_certificates_;
 };
 
 }  // namespace crossflow

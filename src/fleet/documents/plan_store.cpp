@@ -33,6 +33,11 @@ Bytes encode_active_plan(const ActivePlan& active) {
     entry.set_send_rate(contact.send_rate.to_bytes_per_second());
     entry.set_receive_rate(contact.receive_rate.to_bytes_per_second());
   }
+  for (const auto& [name, certificate] : active.station_certificates) {
+    auto& entry = *stored.add_station_certificates();
+    entry.set_name(name);
+    entry.set_certificate(to_field(certificate));
+  }
   Bytes bytes = encode_protobuf(stored);
   const Digest digest = compute_sha256(bytes);
   bytes.insert(bytes.begin(), digest.begin(), digest.end());
@@ -52,6 +57,8 @@ Result<ActivePlan> decode_active_plan(ByteView bytes) {
                                WallTime(Duration(entry.end_ns())), Rate::from_bytes_per_second(entry.send_rate()),
                                Rate::from_bytes_per_second(entry.receive_rate())});
   }
+  for (const auto& entry : stored.station_certificates())
+    active.station_certificates[entry.name()] = to_bytes(as_byte_view(entry.certificate()));
   return active;
 }
 
@@ -112,7 +119,7 @@ void PlanStore::switch_to_newer_plan(const Chunk& chunk) {
     return entry.first >= plan.chunk_count || !inventory_.chunks.test(entry.first);
   });
   lineage_ = chunk.lineage;
-  signer_id_ = chunk.signer_id;
+  newest_chunk_ = chunk;
 }
 
 Result<> PlanStore::scan_chunks() {
@@ -170,7 +177,9 @@ Result<Bytes> PlanStore::read_chunk(const PlanId& plan, std::uint32_t index) {
 }
 
 void PlanStore::discard_revoked_plan() {
-  if (!credentials_.is_revoked(signer_id_)) return;
+  if (lineage_.empty() ||
+      (!credentials_.is_revoked(newest_chunk_.signer_id) && !has_retired_signer(credentials_, newest_chunk_.document)))
+    return;
   inventory_ = {};
   buffered_chunks_.clear();
   lineage_.clear();
@@ -197,7 +206,9 @@ Result<ActivePlan> PlanStore::activate_plan() {
   std::ranges::sort(removed, is_contact_before);
   ActivePlan active{inventory_.plan};
   std::ranges::set_difference(added, removed, std::back_inserter(active.contacts), is_contact_before);
+  StationCertificates certificates = extractor.take_certificates();
   for (const PlannedContact& contact : active.contacts) {
+    active.station_certificates.insert(certificates.extract(contact.peer_name));
     if (contact.port < port_count_) continue;
     return make_error(ErrorCode::Conflict,
                       "plan {} uses terminal {}, but this node has {} terminals; it keeps its previous contacts",

@@ -24,6 +24,7 @@ struct PlanInventory {
 struct ActivePlan {
   PlanId plan;
   std::vector<PlannedContact> contacts;
+  StationCertificates station_certificates;  ///< Those of the contacts' peers.
 };
 
 /// Blocking; calls must not overlap. The file plan-chunks has one fixed-size slot per chunk. It is not synced for each
@@ -47,7 +48,7 @@ class PlanStore {
   Result<> sync_chunks();
   /// Fails with NotFound if the chunk is not in the inventory. Any other failure removes it from the inventory.
   Result<Bytes> read_chunk(const PlanId& plan, std::uint32_t index);
-  /// Forgets a plan whose signer is revoked, so that its version blocks no later plan.
+  /// Forgets a plan whose signer is revoked or retired, so that its version blocks no later plan.
   void discard_revoked_plan();
 
   /// Extracts this node's contacts from the complete plan and stores them durably. Fails with Conflict if one uses a
@@ -75,7 +76,7 @@ class PlanStore {
   PlanInventory inventory_;
   std::map<std::uint32_t, Bytes> buffered_chunks_;  // By index. They replace the contents of their slots.
   PlanLineage lineage_;
-  NodeId signer_id_ = 0;
+  Chunk newest_chunk_;  // Any chunk of the newest plan. They have one signer.
 };
 
 }  // namespace crossflow

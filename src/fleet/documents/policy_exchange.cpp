@@ -34,7 +34,10 @@ Result<> PolicyExchange::handle_documents(PortIndex port, const fleet::DocumentL
   for (const std::string& document : list.documents()) {
     const std::size_t document_count = replica_.get_documents().size();
     const std::size_t revocation_count = replica_.get_revocations().size();
+    const std::uint64_t authority_version = replica_.get_authority_changes().get_version();
     const Result<bool> is_new = replica_.merge_document(as_byte_view(document));
+    // This node may have refused documents of a new CA, and those of a retired one may have displaced others.
+    if (replica_.get_authority_changes().get_version() != authority_version) neighbors_.at(port).needs_inventory = true;
     // The settings that a revocation has removed may have displaced others, which the neighbor must send again.
     if (replica_.get_revocations().size() > revocation_count && replica_.get_documents().size() <= document_count)
       neighbors_.at(port).needs_inventory = true;

@@ -39,12 +39,14 @@ Result<bool> PolicyReplica::merge_document(ByteView document) {
 }
 
 void PolicyReplica::merge_documents(std::span<const Bytes> documents) {
-  // A revocation can remove the setting that has displaced an earlier one of `documents`.
-  std::size_t revocation_count = 0;
+  // A revocation can remove the setting that has displaced an earlier one of `documents`, and a new CA can make one
+  // valid.
+  const auto get_trust_version = [&] { return revocations_.size() + authority_changes_.get_version(); };
+  std::uint64_t trust_version = 0;
   do {
-    revocation_count = revocations_.size();
+    trust_version = get_trust_version();
     for (const Bytes& document : documents) std::ignore = merge_document(document);
-  } while (revocations_.size() > revocation_count);
+  } while (get_trust_version() > trust_version);
 }
 
 Result<> PolicyReplica::publish_documents(std::span<const Bytes> documents) {
@@ -53,9 +55,9 @@ Result<> PolicyReplica::publish_documents(std::span<const Bytes> documents) {
   // Neighbors merge documents in this order. They must have the settings that replace a revoked key's before they lose
   // those.
   for (const Bytes& document : documents) {
-    fleet::DocumentBody body;
-    const Result<DocumentOrigin> origin = verify_document(*verifier_, document, body);
-    if (origin && body.has_revocation()) updated.move_to_end(origin->document_id);
+    const Result<fleet::DocumentBody> body = decode_unverified_body(document);
+    if (body && (body->has_revocation() || body->authority_change().has_retirement()))
+      updated.move_to_end(*read_document_id(document));
   }
   *this = std::move(updated);
   return {};
@@ -68,13 +70,7 @@ Result<bool> PolicyReplica::merge_document(ByteView document, bool must_replace_
   }
   ASSIGN_OR_RETURN(const std::uint64_t id, read_document_id(document));
   if (sequence_numbers_.contains(id)) return false;
-  fleet::DocumentBody body;
-  ASSIGN_OR_RETURN(const DocumentOrigin origin, verify_document(*verifier_, document, body));
-  if (!body.has_setting() && !body.has_revocation()) {
-    return make_error(ErrorCode::InvalidArgument, "the document is neither a setting nor a revocation");
-  }
-  ASSIGN_OR_RETURN(const bool is_new,
-                   body.has_setting() ? merge_setting(body, origin, must_replace_all) : merge_revocation(body, origin));
+  ASSIGN_OR_RETURN(const bool is_new, merge_content(document, must_replace_all));
   if (!is_new) return false;
   sequence_numbers_.emplace(id, next_sequence_number_);
   documents_.emplace(next_sequence_number_++, Document{id, to_bytes(document)});
@@ -82,7 +78,45 @@ Result<bool> PolicyReplica::merge_document(ByteView document, bool must_replace_
   return true;
 }
 
+Result<bool> PolicyReplica::merge_content(ByteView document, bool must_replace_all) {
+  ASSIGN_OR_RETURN(const auto envelope, fleet::decode_message<fleet::SignedDocument>(document));
+  auto body = fleet::decode_message<fleet::DocumentBody>(as_byte_view(envelope.body())).value_or(fleet::DocumentBody());
+  if (body.has_authority_change()) {
+    const std::uint64_t version = authority_changes_.get_version();
+    RETURN_IF_ERROR(authority_changes_.merge_change(envelope, body.authority_change()));
+    if (body.authority_change().has_retirement() && authority_changes_.get_version() != version)
+      remove_retired_documents();
+    return true;
+  }
+  ASSIGN_OR_RETURN(const DocumentOrigin origin, verify_document(authority_changes_.get_verifier(), document, body));
+  if (body.has_setting()) return merge_setting(body, origin, must_replace_all);
+  if (body.has_revocation()) return merge_revocation(body, origin);
+  return make_error(ErrorCode::InvalidArgument, "the document is neither a setting nor a revocation");
+}
+
+// The revoked IDs stay. Whoever retires a CA signs its revocations again.
+void PolicyReplica::remove_retired_documents() {
+  std::set<std::uint64_t> retired_ids;
+  for (const auto& [sequence_number, document] : documents_) {
+    const fleet::DocumentBody body = decode_unverified_body(document.bytes).value();
+    if (body.has_authority_change() ? authority_changes_.is_obsolete(body.authority_change())
+                                    : has_retired_signer(authority_changes_.get_verifier(), document.bytes))
+      retired_ids.insert(document.id);
+  }
+  for (auto& [key, changes] : settings_)
+    std::erase_if(changes,
+                  [&](const SettingChange& change) { return retired_ids.contains(change.origin.document_id); });
+  std::erase_if(settings_, [](const auto& entry) { return entry.second.empty(); });
+  for (const std::uint64_t id : retired_ids) remove_document(id);
+}
+
+void PolicyReplica::remove_document(std::uint64_t document_id) {
+  documents_.erase(sequence_numbers_.extract(document_id).mapped());
+  hash_ ^= document_id;
+}
+
 void PolicyReplica::move_to_end(std::uint64_t document_id) {
+  if (!sequence_numbers_.contains(document_id)) return;  // A later document of its publication has retired it.
   auto entry = documents_.extract(std::exchange(sequence_numbers_.at(document_id), next_sequence_number_));
   entry.key() = next_sequence_number_++;
   documents_.insert(std::move(entry));
@@ -91,16 +125,14 @@ void PolicyReplica::move_to_end(std::uint64_t document_id) {
 template <typename Predicate>
 void PolicyReplica::remove_changes(std::vector<SettingChange>& changes, Predicate should_remove) {
   for (const SettingChange& change : changes) {
-    if (!should_remove(change)) continue;
-    documents_.erase(sequence_numbers_.extract(change.origin.document_id).mapped());
-    hash_ ^= change.origin.document_id;
+    if (should_remove(change)) remove_document(change.origin.document_id);
   }
   std::erase_if(changes, should_remove);
 }
 
 Result<bool> PolicyReplica::merge_setting(const fleet::DocumentBody& body, const DocumentOrigin& origin,
                                           bool must_replace_all) {
-  if (revocations_.contains(origin.signer.id)) {
+  if (revocations_.contains(origin.signer.id) || verifier_->is_revoked(origin.signer.id)) {
     return make_error(ErrorCode::Unauthenticated, "the key of operator {} is revoked", origin.signer.name);
   }
   ASSIGN_OR_RETURN(const TenantSetting setting, read_setting(body.setting()));
@@ -131,7 +163,7 @@ Result<bool> PolicyReplica::merge_setting(const fleet::DocumentBody& body, const
         to_string(setting.key.field), setting.key.tenant);
   }
   if (std::ranges::any_of(existing, is_newer)) return false;
-  if (documents_.size() - revocations_.size() >= (must_replace_all ? 1 : 2) * kMaxPolicyDocumentCount &&
+  if (documents_.size() >= revocations_.size() + (must_replace_all ? 1 : 2) * kMaxPolicyDocumentCount &&
       std::ranges::none_of(existing, is_replaced)) {
     return make_error(ErrorCode::InvalidArgument, "the fleet has reached its limit of {} published settings",
                       kMaxPolicyDocumentCount);
@@ -207,7 +239,11 @@ std::vector<PublishedSetting> PolicyReplica::get_settings() const {
   std::vector<PublishedSetting> settings;
   for (const auto& [key, changes] : settings_) {
     for (const SettingChange& change : changes) {
-      settings.push_back({{key, change.value}, change.version, change.origin.signer, &change != &changes.front()});
+      settings.push_back({{key, change.value},
+                          change.version,
+                          change.origin.signer,
+                          &change != &changes.front(),
+                          change.origin.document_id});
     }
   }
   return settings;
@@ -262,11 +298,13 @@ FleetPolicy PolicyReplica::get_effective_policy(const FleetPolicy& configured_po
   return apply_settings(configured_policy, settings);
 }
 
-Bytes sign_revocation(const Credentials& signer, const NodeIdentity& revoked, std::uint64_t min_plan_version) {
+Bytes sign_revocation(const Credentials& signer, const NodeIdentity& revoked, std::uint64_t min_plan_version,
+                      std::uint64_t nonce) {
   fleet::DocumentBody body;
   body.mutable_revocation()->set_id(revoked.id);
   body.mutable_revocation()->set_name(revoked.name);
   body.mutable_revocation()->set_min_plan_version(min_plan_version);
+  body.mutable_revocation()->set_nonce(nonce);
   return sign_document(signer, body);
 }
 

@@ -1,9 +1,10 @@
-// One node's copy of the published tenant settings and revocations.
+// One node's copy of the published tenant settings, revocations and changes of the CA.
 #pragma once
 
 #include <map>
 #include <vector>
 
+#include "fleet/documents/authority_changes.hpp"
 #include "fleet/documents/signed_document.hpp"
 #include "fleet/documents/tenant_setting.hpp"
 
@@ -23,6 +24,7 @@ struct PublishedSetting {
   NodeIdentity signer;
   /// True if a concurrent change of the same key is in effect instead. The next change of the key replaces both.
   bool is_overridden = false;
+  std::uint64_t document_id = 0;
 
   bool operator==(const PublishedSetting&) const = default;
 };
@@ -36,7 +38,8 @@ struct VoidedSetting {
 
 /// Replicas that have received the same documents, in any order, are equal. Each setting is a multi-value register: a
 /// change replaces those that its publisher had seen, concurrent changes are all kept, and the highest version applies.
-/// Revocations are permanent, and remove the settings that the revoked key signed.
+/// Revocations are permanent, and remove the settings that the revoked key signed. The retirement of a CA removes the
+/// documents of the certificates that it does not keep.
 class PolicyReplica {
  public:
   struct Document {
@@ -45,7 +48,7 @@ class PolicyReplica {
   };
 
   /// `verifier` must outlive the replica and its copies.
-  explicit PolicyReplica(const SignatureVerifier& verifier) : verifier_(&verifier) {}
+  explicit PolicyReplica(const SignatureVerifier& verifier) : verifier_(&verifier), authority_changes_(verifier) {}
 
   /// Returns false if the replica has `document` or one that replaces it.
   Result<bool> merge_document(ByteView document);
@@ -80,6 +83,7 @@ class PolicyReplica {
   [[nodiscard]] const std::map<NodeId, std::string>& get_revocations() const { return revocations_; }
   /// Returns the version that a plan needs in order to replace a revoked key's plan of a higher version.
   [[nodiscard]] std::uint64_t get_min_plan_version() const { return min_plan_version_; }
+  [[nodiscard]] const AuthorityChanges& get_authority_changes() const { return authority_changes_; }
   [[nodiscard]] FleetPolicy get_effective_policy(const FleetPolicy& configured_policy) const;
 
  private:
@@ -93,11 +97,15 @@ class PolicyReplica {
   Result<bool> merge_document(ByteView document, bool must_replace_all);
   Result<bool> merge_setting(const fleet::DocumentBody& body, const DocumentOrigin& origin, bool must_replace_all);
   Result<bool> merge_revocation(const fleet::DocumentBody& body, const DocumentOrigin& origin);
+  Result<bool> merge_content(ByteView document, bool must_replace_all);
+  void remove_retired_documents();
+  void remove_document(std::uint64_t document_id);
   void move_to_end(std::uint64_t document_id);
   template <typename Predicate>
   void remove_changes(std::vector<SettingChange>& changes, Predicate should_remove);
 
   const SignatureVerifier* verifier_;
+  AuthorityChanges authority_changes_;
   std::map<std::uint64_t, Document> documents_;
   std::map<std::uint64_t, std::uint64_t> sequence_numbers_;  // Keyed by document ID.
   std::uint64_t next_sequence_number_ = 0;
@@ -108,6 +116,7 @@ class PolicyReplica {
 };
 
 /// Replicas accept the result only if `signer` has kRevocationSignerId.
-Bytes sign_revocation(const Credentials& signer, const NodeIdentity& revoked, std::uint64_t min_plan_version = 0);
+Bytes sign_revocation(const Credentials& signer, const NodeIdentity& revoked, std::uint64_t min_plan_version = 0,
+                      std::uint64_t nonce = 0);
 
 }  // namespace crossflow

@@ -46,6 +46,11 @@ Result<DocumentOrigin> verify_document(const SignatureVerifier& verifier, ByteVi
   return DocumentOrigin{compute_short_hash(encoded_body), std::move(signer)};
 }
 
+bool has_retired_signer(const SignatureVerifier& verifier, ByteView document) {
+  const auto envelope = fleet::decode_message<fleet::SignedDocument>(document);
+  return envelope && verifier.is_retired(as_byte_view(envelope->certificate()));
+}
+
 Result<std::uint64_t> read_document_id(ByteView document) {
   ASSIGN_OR_RETURN(const auto envelope, fleet::decode_message<fleet::SignedDocument>(document));
   return compute_short_hash(as_byte_view(envelope.body()));

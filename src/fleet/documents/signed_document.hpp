@@ -29,6 +29,8 @@ struct DocumentOrigin {
 Bytes sign_document(const Credentials& signer, fleet::DocumentBody& body);
 /// Fills `body` if an operator that is not revoked signed `document`.
 Result<DocumentOrigin> verify_document(const SignatureVerifier& verifier, ByteView document, fleet::DocumentBody& body);
+/// True if the signer's certificate has ended with its CA.
+bool has_retired_signer(const SignatureVerifier& verifier, ByteView document);
 /// Returns DocumentOrigin::document_id without the cost of verification.
 Result<std::uint64_t> read_document_id(ByteView document);
 

@@ -41,7 +41,7 @@ Bytes encode_snapshot(const PolicyReplica& previous, const PolicyReplica& change
   for (const PublishedSetting& published : previous.get_settings())
     previous_versions.emplace(published.setting.key, published.version);
   std::set<SettingKey> changed_keys;
-  for (const auto& [setting, version, signer, is_overridden] : changed.get_settings()) {
+  for (const auto& [setting, version, signer, is_overridden, document_id] : changed.get_settings()) {
     if (signer.id != kRevocationSignerId && !previous_versions.contains({setting.key, version}))
       changed_keys.insert(setting.key);
   }

@@ -3,35 +3,20 @@
 #include <fmt/format.h>
 #include <fmt/ranges.h>
 
-#include <nlohmann/json.hpp>
-
-#include "api/client/http_client.hpp"
 #include "api/client/remote_status.hpp"
 #include "api/client/text_table.hpp"
 #include "base/core/format_units.hpp"
 #include "fleet/authority/key_directory.hpp"
 #include "fleet/documents/plan_amendment.hpp"
-#include "fleet/documents/policy_replica.hpp"
 #include "fleet/publishing/plan_check.hpp"
+#include "fleet/publishing/policy_client.hpp"
 
 namespace crossflow {
 namespace {
 
 using Json = nlohmann::ordered_json;
 
-constexpr Duration kTimeout = 120s;
-constexpr const char* kPolicyDocumentsPath = "/v1/fleet/policy-documents";
 constexpr std::size_t kChunksPerRequest = 256;
-
-Result<Json> fetch_report(HttpClient& client) { return client.send_get("/v1/fleet").and_then(parse_json_object); }
-
-/// Returns the epoch if the node's release does not report its time.
-WallTime get_node_time(const Json& report) { return WallTime(report.value("time_ms", std::int64_t{0}) * 1ms); }
-
-/// Returns the later of the node's time and the workstation's, so that a slow workstation cannot backdate a revocation.
-WallTime get_fleet_time(const Json& report) {
-  return std::max<WallTime>(WallTime::clock::now(), get_node_time(report));
-}
 
 /// Returns the epoch if the ground node `id` has released no file, or with a warning if the query fails.
 WallTime fetch_latest_release_time(HttpClient& client, NodeId id) {
@@ -50,65 +35,12 @@ WallTime fetch_latest_release_time(HttpClient& client, NodeId id) {
       WallTime(std::chrono::milliseconds(std::min(time_ms, kMaxPlanTimeMs))));
 }
 
-Result<std::vector<Bytes>> fetch_policy_documents(HttpClient& client) {
-  ASSIGN_OR_RETURN(const std::string encoded, client.send_get(kPolicyDocumentsPath));
-  return decode_document_list(as_byte_view(encoded));
-}
-
-Result<PolicyReplica> fetch_replica(HttpClient& client, const SignatureVerifier& verifier) {
-  ASSIGN_OR_RETURN(const std::vector<Bytes> documents, fetch_policy_documents(client));
-  PolicyReplica replica(verifier);
-  replica.merge_documents(documents);  // Skips the settings of operators whose revocation the node lacks.
-  return replica;
-}
-
 /// Stops at the first chunk that the node cannot supply.
 std::vector<Bytes> fetch_plan_chunks(HttpClient& client) {
   std::vector<Bytes> chunks;
   while (const auto chunk = client.send_get(fmt::format("/v1/fleet/plan-chunks?index={}", chunks.size())))
     chunks.push_back(to_bytes(as_byte_view(*chunk)));
   return chunks;
-}
-
-Result<> post_documents(HttpClient& client, const char* path, std::span<const Bytes> documents) {
-  RETURN_IF_ERROR(client.send_post(path, as_string_view(encode_document_list(documents))));
-  return {};
-}
-
-/// What to do with a change that the catalog has not ordered.
-enum class UnorderedPublication : std::uint8_t { Never, WithoutStore, AlsoAfterConflict };
-
-Result<> post_policy_documents(HttpClient& client, std::span<const Bytes> documents, UnorderedPublication unordered) {
-  const Result<Json> logged = client.send_post("/v1/fleet/policy-log", as_string_view(encode_document_list(documents)))
-                                  .and_then(parse_json_object);
-  if (logged && logged->contains("backup_error")) {
-    fmt::print(stderr, "crossflow: warning: the change is in force, but only the catalog has recorded it: {}\n",
-               logged->value("backup_error", ""));
-  }
-  // A ground node of an earlier version only logs the documents.
-  if (logged)
-    return logged->value("is_published", false) ? Result<>() : post_documents(client, kPolicyDocumentsPath, documents);
-  const Error& error = logged.error();
-  const bool is_refused = error.code == ErrorCode::InvalidArgument || error.code == ErrorCode::Unauthenticated ||
-                          (error.code == ErrorCode::Conflict && unordered != UnorderedPublication::AlsoAfterConflict);
-  if (is_refused) return tl::make_unexpected(error);
-  const bool has_log = error.code != ErrorCode::NotFound;
-  if (unordered == UnorderedPublication::Never && !has_log) {
-    return make_error(ErrorCode::InvalidArgument,
-                      "the node has no policy log; use the socket of an upgraded ground node, or add --unordered");
-  }
-  if (unordered == UnorderedPublication::Never) {
-    return make_error(error.code,
-                      "the change is not confirmed, and applies only if the catalog has recorded it; repeat it "
-                      "later, or add --unordered: {}",
-                      error.message);
-  }
-  RETURN_IF_ERROR(post_documents(client, kPolicyDocumentsPath, documents));
-  fmt::print(stderr,
-             "crossflow: warning: a change through another node can override this one, because the catalog has "
-             "not ordered it: {}\n",
-             has_log ? error.message : "the node has no policy log");
-  return {};
 }
 
 /// Publishes the revocations with new signatures on the revoked keys' settings, and returns those settings.
@@ -124,19 +56,7 @@ Result<std::vector<PublishedSetting>> post_revocations(HttpClient& client, const
     documents.push_back(sign_revocation(signer, {.id = id, .name = name}, min_plan_version));
   }
   ASSIGN_OR_RETURN(PolicyReplica replica, fetch_replica(client, signer));
-  std::vector<PublishedSetting> affected = replica.get_settings();
-  std::erase_if(affected, [&](const PublishedSetting& published) {
-    return published.is_overridden || !revoked_names.contains(published.signer.id);
-  });
-  RETURN_IF_ERROR(replica.publish_documents(documents));  // The revoked keys' versions then count for nothing.
-  for (const PublishedSetting& published : affected) {
-    // It must still override what the revoked setting has replaced, which a node that is cut off can bring back. The
-    // limit keeps a stolen key from exhausting the versions.
-    const std::uint64_t kept_version = std::min(published.version, kMaxPlanTimeMs);
-    const WallTime min_time{std::chrono::milliseconds(kept_version)};
-    documents.push_back(replica.sign_setting(signer, published.setting, report.at("node_id"),
-                                             std::max(get_fleet_time(report), min_time), kept_version));
-  }
+  ASSIGN_OR_RETURN(auto affected, keep_removed_settings(signer, report, replica, documents));
   RETURN_IF_ERROR(post_policy_documents(client, documents, unordered));
   return affected;
 }
@@ -149,13 +69,6 @@ std::optional<NodeId> find_plan_signer(HttpClient& client, const SignatureVerifi
   return chunk ? std::optional(chunk->signer_id) : std::nullopt;
 }
 
-/// Returns "-" for null.
-std::string format_cell(const Json& value) {
-  if (value.is_number_float()) return fmt::to_string(value.get<double>());
-  if (value.is_string()) return value;
-  return value.is_null() ? "-" : value.dump();
-}
-
 void print_table(std::string_view title, const Json& rows, std::initializer_list<const char*> columns) {
   fmt::print("\n{}:{}\n", title, rows.empty() ? " none" : "");
   if (rows.empty()) return;
@@ -165,18 +78,6 @@ void print_table(std::string_view title, const Json& rows, std::initializer_list
     for (const char* column : columns) cells.back().push_back(format_cell(row.at(column)));
   }
   fmt::print("{}", format_text_table(cells, "  "));
-}
-
-void print_setting(std::string_view action, const TenantSetting& setting) {
-  fmt::print("{} tenant {}, {}: {} {}\n", action, setting.key.tenant,
-             setting.key.domain.empty() ? "whole fleet" : "domain " + setting.key.domain, to_string(setting.key.field),
-             setting.value ? fmt::format("= {}", *setting.value) : "as configured");
-}
-
-void warn_if_isolated(const Json& report) {
-  if (report.at("neighbor_count") != 0) return;
-  fmt::print(stderr, "crossflow: warning: {} has no link now; it forwards the change once it has one\n",
-             format_cell(report.at("node")));
 }
 
 /// This is no error, because a whole domain can be out of contact.
@@ -231,13 +132,51 @@ PortCounts get_port_counts(HttpClient& client, const FleetOptions& options, cons
   return port_counts;
 }
 
+/// Prefers the certificate that a station uses, and else its newest. An operator's key directory may have only
+/// NAME.crt.
+void add_station_certificates(const FleetOptions& options, const Json& report, const SignatureVerifier& verifier,
+                              FleetPlan& plan) {
+  std::map<std::string, std::map<NodeId, Bytes>> candidates;
+  const auto add_candidate = [&](const NodeIdentity& identity, const Bytes& certificate) {
+    const auto is_same = [&](const Json& entry) { return entry.at("id") == identity.id; };
+    if (identity.role == Role::Station && !verifier.is_revoked(identity.id) && !verifier.is_retired(certificate) &&
+        std::ranges::none_of(report.at("revoked"), is_same))
+      candidates[identity.name][identity.id] = certificate;
+  };
+  for (const IssuedKey& key : list_issued_keys(options.key_directory).value_or(std::vector<IssuedKey>()))
+    add_candidate(key.subject.identity, key.certificate);
+  std::set<NodeId> running_ids;
+  for (const Json& node : report.value("nodes", Json::array())) running_ids.insert(node.at("id").get<NodeId>());
+  for (const std::string& name : plan.node_names) {
+    if (const auto file = load_peer_certificate(get_credential_files(options.key_directory, name).certificate))
+      add_candidate(file->first, file->second);
+    for (const auto& [id, certificate] : candidates[name]) {
+      plan.station_certificates[name] = certificate;
+      if (running_ids.contains(id)) break;
+    }
+  }
+  std::set<std::string_view> uncertified_names;
+  for (const PlannedLink& link : plan.links) {
+    for (const PlannedLink::End& end : link.ends) {
+      if (const std::string& name = plan.node_names[end.node_index];
+          end.send_rate == 0 && !plan.station_certificates.contains(name))
+        uncertified_names.insert(name);
+    }
+  }
+  if (uncertified_names.empty()) return;
+  fmt::print(stderr,
+             "crossflow: warning: {} has no valid certificate of the receive-only stations [{}], so a satellite sends "
+             "open loop to them only with one in its station_certificates\n",
+             options.key_directory, fmt::join(uncertified_names, ", "));
+}
+
 }  // namespace
 
 Result<> publish_settings(const FleetOptions& options, std::span<const TenantSetting> settings, bool may_be_unordered) {
   for (const TenantSetting& setting : settings) RETURN_IF_ERROR(validate_setting(setting));
   ASSIGN_OR_RETURN(const auto signer,
                    load_credentials(get_credential_files(options.key_directory, options.operator_name)));
-  HttpClient client(options.socket_path, kTimeout);
+  HttpClient client(options.socket_path, kPublishingTimeout);
   ASSIGN_OR_RETURN(const Json report, fetch_report(client));
   ASSIGN_OR_RETURN(const PolicyReplica replica, fetch_replica(client, *signer));
   std::vector<Bytes> documents;
@@ -248,22 +187,24 @@ Result<> publish_settings(const FleetOptions& options, std::span<const TenantSet
 
   std::set<std::string> known_tenants;
   for (const Json& terms : report.at("tenants")) known_tenants.insert(format_cell(terms.at("tenant")));
+  ResultPrinter printer{options.prints_json};
   for (const TenantSetting& setting : settings) {
-    print_setting("Published for", setting);
+    printer.add_setting("settings", "Published for", setting);
     if (known_tenants.insert(setting.key.tenant).second) {
       fmt::print(stderr, "crossflow: note: {} did not list tenant {} before; check its spelling\n",
                  format_cell(report.at("node")), setting.key.tenant);
     }
   }
   warn_about_unknown_domains(report, settings);
-  warn_if_isolated(report);
+  printer.finish(report);
   return {};
 }
 
-Result<> publish_revocations(const FleetOptions& options, std::span<const std::string> subjects) {
+Result<> publish_revocations(const FleetOptions& options, std::span<const std::string> subjects,
+                             const std::optional<NodeIdentity>& replacement) {
   ASSIGN_OR_RETURN(const auto issued, list_issued_subjects(options.key_directory));
   ASSIGN_OR_RETURN(const KeyDirectory keys, KeyDirectory::open(options.key_directory));
-  ASSIGN_OR_RETURN(const auto signer, keys.issue_revocation_signer());
+  ASSIGN_OR_RETURN(const auto signer, keys.get_authority().issue_revocation_signer());
   std::map<NodeId, std::string> revoked_names;
   std::set<NodeId> ground_ids;
   for (const std::string& subject : subjects) {
@@ -272,7 +213,12 @@ Result<> publish_revocations(const FleetOptions& options, std::span<const std::s
     if (identity.role == Role::Ground) ground_ids.insert(identity.id);
   }
 
-  HttpClient client(options.socket_path, kTimeout);
+  ResultPrinter printer{options.prints_json};
+  if (replacement) {
+    printer.add_line(fmt::format("{} uses a new key with ID {}", replacement->name, replacement->id));
+    printer.json = {{"node", replacement->name}, {"id", replacement->id}};
+  }
+  HttpClient client(options.socket_path, kPublishingTimeout);
   ASSIGN_OR_RETURN(const Json report, fetch_report(client));
   const std::optional<NodeId> plan_signer_id = find_plan_signer(client, *signer);
   // After a conflict, the node has the settings that it lacked. Neither the catalog nor further changes by the revoked
@@ -292,7 +238,8 @@ Result<> publish_revocations(const FleetOptions& options, std::span<const std::s
     // A ground node whose clock was ahead has dated its releases in the future.
     const WallTime release_time = ground_ids.contains(id) ? fetch_latest_release_time(client, id) : WallTime();
     RETURN_IF_ERROR(keys.record_revocation({.id = id, .name = name}, std::max(revocation_time, release_time)));
-    fmt::print("Revoked {} (ID {})\n", name, id);
+    printer.add_line(fmt::format("Revoked {} (ID {})", name, id));
+    printer.json["revoked"].push_back({{"id", id}, {"name", name}});
   }
   fmt::print(
       stderr,
@@ -303,14 +250,14 @@ Result<> publish_revocations(const FleetOptions& options, std::span<const std::s
                "crossflow: note: ca.crt has a new installation key; before a satellite gets that file, install "
                "each ground node's updated NAME.key, or append the last line of ca.key to its key\n");
   }
-  for (const PublishedSetting& published : *affected) print_setting("Kept, please review:", published.setting);
+  printer.add_kept_settings(*affected);
   if (plan_signer_id && revoked_names.contains(*plan_signer_id)) {
     fmt::print(
         stderr,
         "crossflow: warning: {} signed the contact plan; nodes keep its contacts until 'crossflow plan publish'\n",
         revoked_names.at(*plan_signer_id));
   }
-  warn_if_isolated(report);
+  printer.finish(report);
   return {};
 }
 
@@ -318,9 +265,10 @@ Result<> publish_plan(const FleetOptions& options, const std::function<Result<Fl
                       bool is_forced) {
   ASSIGN_OR_RETURN(const auto signer,
                    load_credentials(get_credential_files(options.key_directory, options.operator_name)));
-  HttpClient client(options.socket_path, kTimeout);
+  HttpClient client(options.socket_path, kPublishingTimeout);
   ASSIGN_OR_RETURN(const Json report, fetch_report(client));
-  ASSIGN_OR_RETURN(const FleetPlan plan, read_plan());
+  ASSIGN_OR_RETURN(FleetPlan plan, read_plan());
+  add_station_certificates(options, report, *signer, plan);
   ASSIGN_OR_RETURN(const std::size_t unchecked_count,
                    is_forced ? 0 : check_plan_nodes(plan, get_port_counts(client, options, report)));
   if (unchecked_count > 0) {
@@ -329,7 +277,6 @@ Result<> publish_plan(const FleetOptions& options, const std::function<Result<Fl
         "crossflow: warning: {} does not know the terminals of {} of the plan's nodes, so they are not checked\n",
         format_cell(report.at("node")), unchecked_count);
   }
-  const std::string summary = fmt::format("{} links of {} nodes", plan.links.size(), plan.node_names.size());
   const Json& newest_plan = report.at("newest_plan");
   ASSIGN_OR_RETURN(const PolicyReplica replica, fetch_replica(client, *signer));
   const std::uint64_t latest_version = std::max(
@@ -347,14 +294,23 @@ Result<> publish_plan(const FleetOptions& options, const std::function<Result<Fl
   }
   std::uint64_t plan_bytes = 0;
   for (const Bytes& chunk : signed_plan.chunks) plan_bytes += chunk.size();
-  fmt::print("Published plan {}: {}, {}{}\n", signed_plan.id.version, summary, format_bytes(plan_bytes),
-             signed_plan.chunks.size() < signed_plan.id.chunk_count ? " of differences" : "");
-  warn_if_isolated(report);
+  const bool is_amendment = signed_plan.chunks.size() < signed_plan.id.chunk_count;
+  const ResultPrinter printer{options.prints_json,
+                              {{"version", signed_plan.id.version},
+                               {"link_count", plan.links.size()},
+                               {"node_count", plan.node_names.size()},
+                               {"station_certificate_count", plan.station_certificates.size()},
+                               {"sent_bytes", plan_bytes},
+                               {"is_amendment", is_amendment}}};
+  printer.add_line(fmt::format("Published plan {}: {} links of {} nodes, {}{}", signed_plan.id.version,
+                               plan.links.size(), plan.node_names.size(), format_bytes(plan_bytes),
+                               is_amendment ? " of differences" : ""));
+  printer.finish(report);
   return {};
 }
 
 Result<> show_policy(const FleetOptions& options) {
-  HttpClient client(options.socket_path, kTimeout);
+  HttpClient client(options.socket_path, kPublishingTimeout);
   ASSIGN_OR_RETURN(const Json report, fetch_report(client));
   if (options.prints_json) {
     fmt::print("{}\n", report.dump());
@@ -377,7 +333,7 @@ Result<> show_policy(const FleetOptions& options) {
 
 Result<> show_plan(const FleetOptions& options) {
   if (options.prints_json) return show_policy(options);  // One report covers both.
-  HttpClient client(options.socket_path, kTimeout);
+  HttpClient client(options.socket_path, kPublishingTimeout);
   ASSIGN_OR_RETURN(const Json report, fetch_report(client));
   const std::string node = report.at("node");
   const Json& active = report.at("active_plan");

@@ -97,6 +97,8 @@ telemetry::Summary make_summary(const NodeReport& report, const TelemetryInput& 
   summary.set_plan_version(node.fleet.plan_version);
   summary.set_revocations(node.fleet.revocation_count);
   summary.set_stream_key(static_cast<std::uint32_t>(node.fleet.stream_key));
+  summary.set_authority_step(static_cast<std::uint32_t>(node.fleet.authority.step));
+  if (node.fleet.authority.step != AuthorityStep::Original) summary.set_authority_id(node.fleet.authority.newest_id);
   summary.set_failed_files(node.sender.failed_files);
   summary.set_conflicting_files(node.sender.conflicting_files);
   summary.set_refused_files(report.intake.refused_files);

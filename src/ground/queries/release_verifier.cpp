@@ -13,6 +13,7 @@
 #include "base/core/json_text.hpp"
 #include "base/core/posix.hpp"
 #include "base/core/timestamp.hpp"
+#include "base/crypto/authority_chain.hpp"
 #include "base/crypto/pem_file.hpp"
 #include "base/crypto/revocation_list.hpp"
 #include "base/crypto/secure_random.hpp"
@@ -97,29 +98,41 @@ Result<> copy_content(File& file, const LedgerRecord& record, const ReleaseOptio
 
 Result<ReleaseVerifier> ReleaseVerifier::open(const ReleaseOptions& options) {
   ReleaseVerifier verifier(options);
-  ASSIGN_OR_RETURN(verifier.signatures_, load_signature_verifier(options.ca_certificate_path));
-  ASSIGN_OR_RETURN(verifier.revocations_,
-                   read_certificate_file(options.ca_certificate_path).and_then(parse_revocations));
+  ASSIGN_OR_RETURN(const auto files,
+                   read_certificate_file(options.ca_certificate_path).and_then(split_authority_files));
+  for (const std::string& text : files) {
+    ASSIGN_OR_RETURN(const AuthorityChain chain, parse_authority_chain(text));
+    ASSIGN_OR_RETURN(RevocationTimes revocations, parse_revocations(text));
+    verifier.fleets_.push_back({make_signature_verifier(chain), std::move(revocations)});
+  }
   return verifier;
+}
+
+Result<NodeIdentity> ReleaseVerifier::verify_signer(const LedgerRecord& record) const {
+  const ReleaseInfo& release = *record.release;
+  Result<NodeIdentity> signer;
+  for (const auto& [signatures, revocations] : fleets_) {
+    signer = signatures->verify(SignaturePurpose::Release, encode_release_statement(record.key, release),
+                                release.signature, release.certificate);
+    if (!signer) continue;
+    const auto entry = revocations.find(signer->id);
+    if (entry == revocations.end() || release.release_time <= entry->second) return signer;
+    return make_error(ErrorCode::Unauthenticated, "{} signed the receipt after its revocation at {}", signer->name,
+                      format_timestamp(entry->second));
+  }
+  return make_error(ErrorCode::Unauthenticated, "the receipt is not valid: {}", signer.error().message);
 }
 
 Result<std::string> ReleaseVerifier::verify_release(const LedgerRecord& record, File& file) const {
   const ReleaseInfo& release = *record.release;
-  const auto signer = signatures_->verify(SignaturePurpose::Release, encode_release_statement(record.key, release),
-                                          release.signature, release.certificate);
-  if (!signer) return make_error(ErrorCode::Unauthenticated, "the receipt is not valid: {}", signer.error().message);
-  if (const auto entry = revocations_.find(signer->id);
-      entry != revocations_.end() && release.release_time > entry->second) {
-    return make_error(ErrorCode::Unauthenticated, "{} signed the receipt after its revocation at {}", signer->name,
-                      format_timestamp(entry->second));
-  }
+  ASSIGN_OR_RETURN(const NodeIdentity signer, verify_signer(record));
   const Result<> result =
       options_.output_directory ? copy_content(file, record, options_) : verify_content(file, release);
   // Only the store can say that a release is absent, and this one was open.
   if (!result && result.error().code == ErrorCode::NotFound)
     return make_error(ErrorCode::Io, "{}", result.error().message);
   RETURN_IF_ERROR(result);
-  return signer->name;
+  return signer.name;
 }
 
 void ReleaseVerifier::print_result(const FileKey& key, const Result<std::string>& signer) {

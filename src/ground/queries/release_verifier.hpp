@@ -27,11 +27,16 @@ class ReleaseVerifier {
   [[nodiscard]] Result<> get_outcome() const;
 
  private:
+  struct Fleet {
+    std::unique_ptr<SignatureVerifier> signatures;
+    RevocationTimes revocations;
+  };
+
   explicit ReleaseVerifier(const ReleaseOptions& options) : options_(options) {}
+  [[nodiscard]] Result<NodeIdentity> verify_signer(const LedgerRecord& record) const;
 
   const ReleaseOptions& options_;
-  std::unique_ptr<SignatureVerifier> signatures_;
-  RevocationTimes revocations_;
+  std::vector<Fleet> fleets_;  // Several if the CA file joins those of unrelated CAs.
   std::size_t release_count_ = 0;
   std::size_t failure_count_ = 0;
   ErrorCode error_code_{};

@@ -41,11 +41,13 @@ void Node::poll(TimePoint now, DatagramSink& sink) {
 void Node::poll_fleet_agent(TimePoint now, DatagramSink& sink) {
   FleetChanges changes = fleet_agent_->poll(now);
   if (changes.policy) set_policy(changes.policy);
+  for (auto& [name, certificate] : changes.station_certificates)
+    ports_->set_station_certificate(name, std::move(certificate));
   if (changes.contacts) ports_->set_contacts(std::move(*changes.contacts), now);
-  if (!changes.has_new_revocations) return;
+  if (!changes.has_new_revocations && changes.retired_peer_ids.empty()) return;
   // The revocation is queued for each neighbor. A revoked ground node that receives it signs no further release.
   ports_->transmit_datagrams(now, sink);
-  ports_->close_revoked_sessions(now);
+  ports_->close_revoked_sessions(changes.retired_peer_ids, now);
 }
 
 OptionalTime Node::get_wake_time() const {

@@ -88,10 +88,10 @@ void PortSet::set_contacts(std::vector<PlannedContact> contacts, TimePoint now) 
   apply_contact_plan(now);
 }
 
-void PortSet::close_revoked_sessions(TimePoint now) {
+void PortSet::close_revoked_sessions(const std::set<NodeId>& retired_ids, TimePoint now) {
   for (Port& port : ports_) {
     const std::optional<NodeIdentity>& peer = port.link.get_status().peer;
-    if (peer && credentials_.is_revoked(peer->id)) port.link.close_session(now);
+    if (peer && (credentials_.is_revoked(peer->id) || retired_ids.contains(peer->id))) port.link.close_session(now);
   }
 }
 
@@ -290,9 +290,10 @@ std::vector<ComponentFault> PortSet::list_faults() const {
   for (PortIndex port = 0; port < size(); ++port) {
     if (const std::optional<std::string>& station = ports_[port].uncertified_station) {
       faults.push_back(
-          {fmt::format("port {}", port), fmt::format("{} is receive-only and no uplink is reachable; to use such a "
-                                                     "contact, list its certificate in station_certificates",
-                                                     *station)});
+          {fmt::format("port {}", port),
+           fmt::format("{} is receive-only and no uplink is reachable; to use such a "
+                       "contact, publish the plan with its certificate, or list that in station_certificates",
+                       *station)});
     }
     if (!get_status(port).is_mtu_black_hole) continue;
     faults.push_back({fmt::format("port {}", port),

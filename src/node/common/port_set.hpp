@@ -1,6 +1,7 @@
 // A node's links, with the contact plan and the memory budget that they share.
 #pragma once
 
+#include <set>
 #include <vector>
 
 #include "base/core/component_fault.hpp"
@@ -27,7 +28,11 @@ class PortSet final : public Egress, public FleetTransport, private LinkObserver
   void set_wall_clock(WallClock wall_clock, TimePoint now);
   /// Replaces the contact plan. Sessions stay up, whether or not the new plan lists them.
   void set_contacts(std::vector<PlannedContact> contacts, TimePoint now);
-  void close_revoked_sessions(TimePoint now);
+  /// Applies from the next set_contacts().
+  void set_station_certificate(const std::string& name, Bytes certificate) {
+    station_certificates_[name] = std::move(certificate);
+  }
+  void close_revoked_sessions(const std::set<NodeId>& retired_ids, TimePoint now);
 
   void handle_datagram(PortIndex port, ByteView datagram, TimePoint arrival, TimePoint now);
   /// Applies the contact plan, and reports arrived symbols and changes of usability. Call it before choosing links.

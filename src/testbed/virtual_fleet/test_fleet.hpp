@@ -32,7 +32,8 @@ struct TestFleetNode final : FleetTransport, Executor {
     jobs.clear();
     agent.reset();
     file_system = disk.mount_file_system();
-    credentials = make_simulated_credentials({id, role, "node-" + std::to_string(id)});
+    credentials =
+        load_credentials ? load_credentials() : make_simulated_credentials({id, role, "node-" + std::to_string(id)});
     policy = std::make_shared<FleetPolicy>(FleetPolicy{{"acme", {}}});
     contacts.clear();
     agent.emplace(FleetAgentSettings{"state/fleet", policy, id + (start_count++ << 32), /*port_count=*/1000},
@@ -50,6 +51,8 @@ struct TestFleetNode final : FleetTransport, Executor {
     FleetChanges changes = agent->poll(now);
     if (changes.policy) policy = changes.policy;
     if (changes.contacts) contacts = std::move(*changes.contacts);
+    if (changes.contacts) station_certificates = std::move(changes.station_certificates);
+    retired_peer_ids.merge(changes.retired_peer_ids);
   }
 
   void submit_job(std::unique_ptr<Job> job) override { jobs.push_back(std::move(job)); }
@@ -74,7 +77,8 @@ struct TestFleetNode final : FleetTransport, Executor {
   }
 
   NodeId id;
-  Role role = Role::Satellite;  // Applies from the next restart.
+  Role role = Role::Satellite;                                     // Applies from the next restart.
+  std::function<std::unique_ptr<Credentials>()> load_credentials;  // So does this. The default are simulated ones.
   std::uint64_t start_count = 0;
   SimulatedDisk disk;
   std::unique_ptr<SimulatedFileSystem> file_system;
@@ -84,6 +88,8 @@ struct TestFleetNode final : FleetTransport, Executor {
   std::map<PortIndex, Channel> channels;
   std::shared_ptr<const FleetPolicy> policy;
   std::vector<PlannedContact> contacts;
+  StationCertificates station_certificates;
+  std::set<NodeId> retired_peer_ids;
   std::size_t sent_bytes = 0;
   bool has_input = true;
 };

@@ -1,1 +1,1 @@
-crossflow_add_tests(fleet_agent crossflow_fleet_agent crossflow_simulated_credentials crossflow_simulated_disk)
+crossflow_add_tests(fleet_agent crossflow_fleet_agent crossflow_publishing crossflow_simulated_credentials crossflow_simulated_disk)

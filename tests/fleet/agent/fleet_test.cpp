@@ -463,6 +463,25 @@ TEST(PlanAmendmentTest, ChangedRowsTravelAloneAndNewNodeGetsWholePlan) {
   EXPECT_EQ(fleet.nodes[2].contacts, get_expected_contacts(plan, 2));
 }
 
+TEST(PlanAmendmentTest, NodeKeepsTheNewestCertificatesOfItsPeers) {
+  FleetPlan plan = make_plan(20'000);
+  for (const std::string& name : plan.node_names) plan.station_certificates[name] = Bytes(2048, 1);
+  TestFleet fleet(2);
+  fleet.connect_nodes(0, 1);
+  const SignedPlan whole = sign_plan(*kOperator, plan, /*version=*/1).value();
+  ASSERT_TRUE(fleet.publish_plan(0, whole.chunks));
+  plan.station_certificates["node-2"] = Bytes(300, 2);
+  const SignedPlan change = sign_plan_change(*kOperator, plan, /*version=*/2, whole.chunks, kNow).value();
+  ASSERT_EQ(change.chunks.size(), 1);
+  EXPECT_LT(change.chunks.front().size(), 1000);
+  ASSERT_TRUE(fleet.publish_plan(0, change.chunks));
+  ASSERT_TRUE(fleet.run_until_all(10s, has_active_plan(change)));
+  fleet.nodes[1].station_certificates.clear();
+  fleet.restart_node(1);
+  plan.station_certificates.erase("node-1");
+  EXPECT_EQ(fleet.nodes[1].station_certificates, plan.station_certificates);
+}
+
 TEST(PlanAmendmentTest, PlanIsWholeUnlessAmendmentIsSafeAndSmall) {
   const FleetPlan plan = make_plan(4000);
   std::vector<Bytes> chunks = sign_plan(*kOperator, plan, /*version=*/1).value().chunks;
