@@ -51,13 +51,16 @@ BENCHMARK_CAPTURE(authenticate_symbol, vaes, CipherBackend::Vaes);
 BENCHMARK_CAPTURE(authenticate_symbol, portable, CipherBackend::Portable);
 
 /// A generation of 64 symbols at MTU 1500, in the cache.
-void encrypt_and_decrypt_generation(benchmark::State& state) {
+void encrypt_and_decrypt_generation(benchmark::State& state, CipherBackend backend) {
   std::vector<Bytes> symbols(64, Bytes(1408));
-  const std::vector<MutableByteView> pieces(symbols.begin(), symbols.end());
-  for (auto _ : state) CROSSFLOW_CHECK(decrypt_gcm_siv({1}, {1}, encrypt_gcm_siv({1}, {1}, pieces), pieces));
+  std::vector<MutableByteView> pieces(symbols.begin(), symbols.end());
+  pieces.front() = pieces.front().subspan(1 + kSivTagBytes);  // The generation's prefix.
+  for (auto _ : state)
+    CROSSFLOW_CHECK(decrypt_gcm_siv({1}, {1}, encrypt_gcm_siv({1}, {1}, pieces, backend), pieces, backend));
   state.SetBytesProcessed(state.iterations() * 64 * 1408);
 }
-BENCHMARK(encrypt_and_decrypt_generation);
+BENCHMARK_CAPTURE(encrypt_and_decrypt_generation, fastest, CipherBackend::Fastest);
+BENCHMARK_CAPTURE(encrypt_and_decrypt_generation, portable, CipherBackend::Portable);
 
 void hash_bytes(benchmark::State& state) {
   const Bytes bytes(state.range(0));
@@ -65,6 +68,17 @@ void hash_bytes(benchmark::State& state) {
   state.SetBytesProcessed(state.iterations() * state.range(0));
 }
 BENCHMARK(hash_bytes)->Arg(64)->Arg(1 << 20);
+
+/// The hashes of a file and of its segment, in pieces of the argument's size.
+void hash_bytes_twice(benchmark::State& state) {
+  const Bytes bytes(state.range(0));
+  Sha256 first;
+  Sha256 second;
+  Sha256::update_pair(first, second, ByteView(bytes).first(1));  // Pieces start inside a block.
+  for (auto _ : state) Sha256::update_pair(first, second, bytes);
+  state.SetBytesProcessed(state.iterations() * state.range(0));
+}
+BENCHMARK(hash_bytes_twice)->Arg(1408)->Arg(1 << 20);
 
 void complete_handshake(benchmark::State& state) {
   const auto credentials = make_ground_credentials();

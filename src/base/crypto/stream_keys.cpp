@@ -3,6 +3,7 @@
 #include <gcrypt.h>
 
 #include "base/crypto/key_encapsulation.hpp"
+#include "base/crypto/vaes_gcm_siv.hpp"
 
 namespace crossflow {
 namespace {
@@ -66,7 +67,13 @@ Result<TrafficSecret> decapsulate_stream_secret(const StreamPublicKey& ephemeral
   return derive_anonymous_secret(*load_key(ephemeral_key), *load_key(ground_key), /*is_recipient=*/true);
 }
 
-SivTag encrypt_gcm_siv(const SivKey& key, const SivNonce& nonce, std::span<const MutableByteView> pieces) {
+SivTag encrypt_gcm_siv(const SivKey& key, const SivNonce& nonce, std::span<const MutableByteView> pieces,
+                       [[maybe_unused]] CipherBackend backend) {
+#ifdef __x86_64__
+  if (backend != CipherBackend::Portable) {
+    if (const std::optional<SivTag> tag = encrypt_vaes_gcm_siv(key, nonce, pieces)) return *tag;
+  }
+#endif
   const CipherPointer cipher = open_cipher(key, nonce);
   SivTag tag{};
   CROSSFLOW_CHECK(transform_pieces(cipher, gcry_cipher_encrypt, pieces) &&
@@ -75,7 +82,12 @@ SivTag encrypt_gcm_siv(const SivKey& key, const SivNonce& nonce, std::span<const
 }
 
 bool decrypt_gcm_siv(const SivKey& key, const SivNonce& nonce, const SivTag& tag,
-                     std::span<const MutableByteView> pieces) {
+                     std::span<const MutableByteView> pieces, [[maybe_unused]] CipherBackend backend) {
+#ifdef __x86_64__
+  if (backend != CipherBackend::Portable) {
+    if (const std::optional<bool> is_valid = decrypt_vaes_gcm_siv(key, nonce, tag, pieces)) return *is_valid;
+  }
+#endif
   const CipherPointer cipher = open_cipher(key, nonce);
   SivTag expected_tag = tag;  // The library's parameter is not const.
   CROSSFLOW_CHECK(gcry_cipher_set_decryption_tag(cipher.get(), expected_tag.data(), expected_tag.size()) == 0);

@@ -30,11 +30,12 @@ inline constexpr std::size_t kSivTagBytes = 16;
 using SivTag = std::array<std::uint8_t, kSivTagBytes>;
 
 /// AEAD_AES_256_GCM_SIV of RFC 8452, in place, on the concatenation of `pieces`. Its keystream depends on the tag, so a
-/// repeated `nonce` reveals only whether two plaintexts are equal.
-[[nodiscard]] SivTag encrypt_gcm_siv(const SivKey& key, const SivNonce& nonce, std::span<const MutableByteView> pieces);
+/// repeated `nonce` reveals only whether two plaintexts are equal. The portable backend is libgcrypt.
+[[nodiscard]] SivTag encrypt_gcm_siv(const SivKey& key, const SivNonce& nonce, std::span<const MutableByteView> pieces,
+                                     CipherBackend backend = get_default_cipher_backend());
 /// Returns false, and leaves `pieces` unchanged, unless they match `tag`.
 bool decrypt_gcm_siv(const SivKey& key, const SivNonce& nonce, const SivTag& tag,
-                     std::span<const MutableByteView> pieces);
+                     std::span<const MutableByteView> pieces, CipherBackend backend = get_default_cipher_backend());
 
 /// The keys of one sender for one recipient. The destructor erases them.
 struct StreamKeys {

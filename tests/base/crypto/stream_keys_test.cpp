@@ -4,6 +4,8 @@
 
 #include <boost/algorithm/hex.hpp>
 
+#include "base/core/random.hpp"
+
 namespace crossflow {
 namespace {
 
@@ -24,8 +26,12 @@ TEST(StreamKeysTest, MatchesTheVectorOfTheStandard) {
 
 TEST(StreamKeysTest, RefusesAPublicKeyOfSmallOrder) { EXPECT_FALSE(decapsulate_stream_secret({}, {{1}})); }
 
+class StreamCipherBackendTest : public testing::TestWithParam<CipherBackend> {};
+INSTANTIATE_TEST_SUITE_P(Backends, StreamCipherBackendTest,
+                         testing::Values(CipherBackend::Fastest, CipherBackend::Portable));
+
 // RFC 8452, appendix C.2.
-TEST(StreamKeysTest, CipherMatchesTheVectorsOfTheStandard) {
+TEST_P(StreamCipherBackendTest, MatchesTheVectorsOfTheStandard) {
   const std::string blocks =
       "010000000000000000000000000000000200000000000000000000000000000003000000000000000000000000000000";
   const std::map<std::size_t, std::string> results_by_size{
@@ -42,30 +48,64 @@ TEST(StreamKeysTest, CipherMatchesTheVectorsOfTheStandard) {
     for (std::size_t first_size = 0; first_size <= size; ++first_size) {
       Bytes bytes = plaintext;
       const MutableByteView view(bytes);
-      const SivTag tag = encrypt_gcm_siv({1}, {3}, std::array{view.first(first_size), view.subspan(first_size)});
+      const SivTag tag =
+          encrypt_gcm_siv({1}, {3}, std::array{view.first(first_size), view.subspan(first_size)}, GetParam());
       EXPECT_EQ(to_hex(bytes) + to_hex(tag), result);
-      EXPECT_TRUE(decrypt_gcm_siv({1}, {3}, tag, std::array{view.first(size / 2), view.subspan(size / 2)}));
+      EXPECT_TRUE(decrypt_gcm_siv({1}, {3}, tag, std::array{view.first(size / 2), view.subspan(size / 2)}, GetParam()));
       EXPECT_EQ(bytes, plaintext);
     }
   }
 }
 
-TEST(StreamKeysTest, DecryptsOnlyAnUnchangedMessage) {
+// RFC 8452, appendix C.3.
+TEST_P(StreamCipherBackendTest, WrapsItsCounterAfter32Bits) {
+  Bytes bytes = parse_hex("000000000000000000000000000000004db923dc793ee6497c76dcc03a98e108").value();
+  EXPECT_EQ(to_hex(encrypt_gcm_siv({}, {}, std::array{MutableByteView(bytes)}, GetParam())),
+            "ffffffff000000000000000000000000");
+  EXPECT_EQ(to_hex(bytes), "f3f80f2cf0cb2dd9c5984fcda908456cc537703b5ba70324a6793a7bf218d3ea");
+}
+
+TEST(StreamKeysTest, BackendsAgreeForAnySizeAndAnyDivisionIntoPieces) {
+  Random random(1);
+  const auto divide_bytes = [&](MutableByteView bytes) {
+    const std::size_t max_size = std::size_t{2} << random.draw_below(12);
+    std::vector<MutableByteView> pieces;
+    for (; !bytes.empty(); bytes = bytes.subspan(pieces.back().size()))
+      pieces.push_back(bytes.first(std::min(bytes.size(), random.draw_below(max_size + 1))));
+    return pieces;
+  };
+  for (std::size_t size = 0; size < 200'000; size += size < 1100 ? 1 : size / 8) {
+    SivKey key;
+    SivNonce nonce;
+    Bytes plaintext(size);
+    for (const MutableByteView bytes : {MutableByteView(key), MutableByteView(nonce), MutableByteView(plaintext)})
+      std::ranges::generate(bytes, std::ref(random));
+    Bytes expected = plaintext;
+    Bytes bytes = plaintext;
+    const SivTag tag = encrypt_gcm_siv(key, nonce, std::array{MutableByteView(expected)}, CipherBackend::Portable);
+    ASSERT_EQ(encrypt_gcm_siv(key, nonce, divide_bytes(bytes), CipherBackend::Fastest), tag) << size;
+    ASSERT_EQ(bytes, expected) << size;
+    ASSERT_TRUE(decrypt_gcm_siv(key, nonce, tag, divide_bytes(bytes), CipherBackend::Fastest)) << size;
+    ASSERT_EQ(bytes, plaintext) << size;
+  }
+}
+
+TEST_P(StreamCipherBackendTest, DecryptsOnlyAnUnchangedMessage) {
   Bytes ciphertext(40, 7);
   const std::array pieces{MutableByteView(ciphertext)};
-  const SivTag tag = encrypt_gcm_siv({1}, {3}, pieces);
-  EXPECT_FALSE(decrypt_gcm_siv({2}, {3}, tag, pieces));
-  EXPECT_FALSE(decrypt_gcm_siv({1}, {4}, tag, pieces));
+  const SivTag tag = encrypt_gcm_siv({1}, {3}, pieces, GetParam());
+  EXPECT_FALSE(decrypt_gcm_siv({2}, {3}, tag, pieces, GetParam()));
+  EXPECT_FALSE(decrypt_gcm_siv({1}, {4}, tag, pieces, GetParam()));
   for (std::size_t index = 0; index < ciphertext.size(); ++index) {
     SivTag changed_tag = tag;
     changed_tag[index % tag.size()] ^= 0x80;
-    EXPECT_FALSE(decrypt_gcm_siv({1}, {3}, changed_tag, pieces)) << index;
-    EXPECT_FALSE(decrypt_gcm_siv({1}, {3}, tag, std::array{pieces[0].first(index)})) << index;
+    EXPECT_FALSE(decrypt_gcm_siv({1}, {3}, changed_tag, pieces, GetParam())) << index;
+    EXPECT_FALSE(decrypt_gcm_siv({1}, {3}, tag, std::array{pieces[0].first(index)}, GetParam())) << index;
     ciphertext[index] ^= 0x80;
-    EXPECT_FALSE(decrypt_gcm_siv({1}, {3}, tag, pieces)) << index;
+    EXPECT_FALSE(decrypt_gcm_siv({1}, {3}, tag, pieces, GetParam())) << index;
     ciphertext[index] ^= 0x80;
   }
-  EXPECT_TRUE(decrypt_gcm_siv({1}, {3}, tag, pieces));
+  EXPECT_TRUE(decrypt_gcm_siv({1}, {3}, tag, pieces, GetParam()));
   EXPECT_EQ(ciphertext, Bytes(40, 7));
 }
 
