@@ -47,7 +47,10 @@ const ContentHandler& get_default_content_handler() {
 
 std::uint64_t compute_content_checksum(ContentPieces content) {
   std::uint64_t checksum = 0;
-  for (const ByteView piece : content) checksum = crc64_ecma_refl(checksum, piece.data(), piece.size());
+  for (BufferCursor cursor(content); cursor.get_remaining_bytes() > 0;) {
+    const ByteView piece = cursor.take_piece(SIZE_MAX);  // The cursor prefetches the next symbols.
+    checksum = crc64_ecma_refl(checksum, piece.data(), piece.size());
+  }
   return checksum;
 }
 
