@@ -11,7 +11,7 @@ FLIGHT_LAYERS = [
     "mesh/allocation fleet/channel mesh/link base/file_system api/tenant_access transfer/format",
     "base/sqlite mesh/control mesh/forwarding satellite/spool",
     "fleet/documents migration/satellite_ids migration/spool_format_1 transfer/source",
-    "fleet/commands fleet/agent",
+    "fleet/acceptances fleet/commands fleet/agent",
     "node/common",
     "api/common node/satellite",
     "api/client daemon/runtime fleet/telemetry",
@@ -23,7 +23,7 @@ FLIGHT_LAYERS = [
 ]
 GROUND_LAYERS = [
     "fleet/authority fleet/contact_plan fleet/pages/common ground/database ground/s3",
-    "ground/store",
+    "ground/acceptances ground/store",
     "ground/content ground/destinations",
     "ground/catalog",
     "migration/log_cursors",

@@ -28,7 +28,9 @@ enum class OperationsTopic : std::uint8_t {
   CommandReply,
   ChunkRequest,
   Chunk,
-  GroundPeers  ///< From a station to its ground nodes, whose IDs are the envelope's served_ground_ids.
+  GroundPeers,  ///< From a station to its ground nodes, whose IDs are the envelope's served_ground_ids.
+  Acceptances,
+  AcceptanceConfirmation
 };
 
 /// The path on which a message reached a ground node. It leads back to the node until one of its links ends.

@@ -74,7 +74,24 @@ const TableBackup kTables[] = {
      "slot_number, ground_node, nonce, record",
      "entitlements WHERE slot_number < $2",
      {"INSERT INTO entitlements VALUES ($2, $3, $4, $5, $1) ON CONFLICT (slot_number, ground_node, nonce) DO UPDATE"
-      " SET record = $5, backup_stamp = $1"}}};
+      " SET record = $5, backup_stamp = $1"}},
+    // Without their stream IDs, these two make a satellite that returns list its files again.
+    {"acceptances",
+     {"tenant", "file_id", "satellite"},
+     "revision",
+     "tenant, file_id, satellite, name, product, product_file_count, size, accept_time, deadline, priority, state,"
+     " failure_reason, end_time, is_event_due",
+     "acceptances WHERE TRUE",
+     {"DELETE FROM acceptances WHERE tenant = $2 AND file_id = $3 AND satellite = $4",
+      "INSERT INTO acceptances VALUES ($2, $3, $4, $5, $6, $7, $8, $9, $10, $11, $12, $13, 0, 0, $14, $15, $1, $1)",
+      "UPDATE satellite_reports SET stream_id = 0 WHERE satellite = $4"}},
+    {"satellite_reports",
+     {"satellite"},
+     "revision",
+     "satellite, report_time, unreported_count, complete_time, progress",
+     "satellite_reports WHERE TRUE",
+     {"DELETE FROM satellite_reports WHERE satellite = $2",
+      "INSERT INTO satellite_reports VALUES ($2, 0, 0, $3, $4, $5, $6, 1, $1, $1)"}}};
 
 /// The indices of a snapshot's tables.
 enum SnapshotTable : std::uint8_t { Documents, LargeNames, DeliveryTenants, SnapshotTableCount };

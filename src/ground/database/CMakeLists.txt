@@ -1,3 +1,3 @@
 pkg_check_modules(libpq REQUIRED IMPORTED_TARGET libpq)
 crossflow_add_module(database crossflow_crypto crossflow_daemon_process crossflow_naming crossflow_sqlite PkgConfig::libpq)
-crossflow_embed_text(schema ledger_schema.sql operations_schema.sql)
+crossflow_embed_text(schema ledger_schema.sql operations_schema.sql acceptances_schema.sql)

@@ -1,4 +1,4 @@
-// The catalog's tables, which ledger_schema.sql and operations_schema.sql define.
+// The catalog's tables, which the files *_schema.sql define.
 #pragma once
 
 #include "ground/database/database.hpp"

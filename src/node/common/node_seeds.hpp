@@ -6,7 +6,7 @@
 
 namespace crossflow {
 
-enum class SeedLabel : std::uint8_t { Ports, Control, Spool, Intake, Sender, Receiver, Fleet, StreamKeys };
+enum class SeedLabel : std::uint8_t { Ports, Control, Spool, Intake, Sender, Receiver, Fleet, StreamKeys, Acceptances };
 
 inline std::uint64_t derive_seed(const NodeEnvironment& environment, SeedLabel label) {
   return derive_seed(environment.seed, static_cast<std::uint64_t>(label));

@@ -57,6 +57,8 @@ struct NodeSettings {
   Duration round_period = 200ms;
   std::uint64_t disabled_features = 0;  ///< A FeatureSet that the node does not offer to its peers.
   bool encrypts_streams = true;  ///< Satellites only. False suits ground nodes that have returned to version 0.3.0.
+  /// A simulation of throughput omits the record of acceptances, as it omits telemetry (journal/acceptances.md).
+  bool records_acceptances = true;
 
   /// The driver may delay any wake time or received datagram until the next multiple of this interval.
   Duration poll_interval = 1ms;

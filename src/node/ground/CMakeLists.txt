@@ -1,1 +1,1 @@
-crossflow_add_module(node_ground crossflow_catalog crossflow_node_common crossflow_transfer_ground)
+crossflow_add_module(node_ground crossflow_acceptances crossflow_catalog crossflow_node_common crossflow_transfer_ground)

@@ -61,6 +61,9 @@ GroundNode::GroundNode(const NodeSettings& settings, const NodeEnvironment& envi
       membership_(/*is_dialed=*/!settings.backhaul.advertise.empty(), now) {
   supervisor_.set_monitor(receiver_.get_store_monitor());
   if (settings.policy) receiver_.set_policy(settings.policy);
+  if (!settings.records_acceptances) return;
+  acceptance_recorder_.emplace(environment.credentials.get_identity().id, get_fleet_agent().get_operations_router(),
+                               supervisor_.get_database(), environment.executor, wall_clock_, now);
 }
 
 OptionalTime GroundNode::get_wake_time() const {

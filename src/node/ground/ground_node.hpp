@@ -1,6 +1,7 @@
 // A ground node: decodes what the stations send, releases files to the delivery store and signs receipts.
 #pragma once
 
+#include "ground/acceptances/acceptance_recorder.hpp"
 #include "mesh/control/usage_exchange.hpp"
 #include "mesh/forwarding/relay_queue.hpp"
 #include "mesh/forwarding/routed_message.hpp"
@@ -69,6 +70,7 @@ class GroundNode final : public Node {
   std::vector<WithheldCredit> withheld_credits_;
   UsageAggregator usage_aggregator_;
   WallClock wall_clock_;
+  std::optional<AcceptanceRecorder> acceptance_recorder_;
   TimePoint next_write_load_time_;
   std::uint64_t received_symbol_hops_ = 0;
   GroundPeers peers_;

@@ -1,1 +1,1 @@
-crossflow_add_module(node_satellite crossflow_node_common crossflow_spool_format_1)
+crossflow_add_module(node_satellite crossflow_acceptance_reports crossflow_node_common crossflow_spool_format_1)

@@ -13,6 +13,7 @@ class SetupGenerator {
     RandomSetup result{make_simulation_setup(scenario_, draw_protocol())};
     SimulationSetup& setup = result.setup;
     setup.audits_every_step = true;
+    for (HostSettings& host : setup.hosts) host.node.records_acceptances = true;
     setup.description.checks_fairness = false;  // The scores do not know the link faults.
     vary_settings(setup);
     add_cancellations(setup);

@@ -39,6 +39,7 @@ SimulationSetup make_simulation_setup(const Scenario& scenario, const ProtocolOp
   for (NodeIndex node = 0; node < scenario.nodes.size(); ++node) {
     HostSettings host{.identity = scenario.get_identity(node), .node = std::move(settings[node])};
     host.node.symbol_format.has_payload = has_payload;
+    host.node.records_acceptances = false;
     for (const std::string& name : list_receive_only_stations(scenario, host.node)) {
       const auto station =
           static_cast<NodeIndex>(std::ranges::find(scenario.nodes, name, &ScenarioNode::name) - scenario.nodes.begin());

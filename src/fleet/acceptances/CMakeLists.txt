@@ -1,0 +1,1 @@
+crossflow_add_module(acceptance_reports crossflow_fleet_documents crossflow_transfer_source)

@@ -1,0 +1,1 @@
+crossflow_add_module(acceptances crossflow_acceptance_reports crossflow_database)

@@ -1,0 +1,37 @@
+// Writes the satellites' batches of acceptances to the catalog, and confirms them.
+#pragma once
+
+#include "base/core/executor.hpp"
+#include "fleet/channel/operations_router.hpp"
+
+namespace crossflow {
+
+class Database;
+
+/// Runs one transaction at a time, so that receipts keep most of the catalog's write lock. A satellite repeats a batch
+/// whose transaction has failed. Runs on the node's thread.
+class AcceptanceRecorder final : public OperationsEndpoint {
+ public:
+  /// The referenced objects must outlive the recorder.
+  AcceptanceRecorder(NodeId id, OperationsRouter& router, std::shared_ptr<Database> database, Executor& executor,
+                     const WallClock& wall_clock, TimePoint now);
+
+  void handle_message(const OperationsMessage& message, TimePoint now) override;
+  void poll(TimePoint now) override;
+  [[nodiscard]] OptionalTime get_wake_time() const override;
+
+ private:
+  void write_batches(TimePoint now);
+
+  const NodeId id_;
+  OperationsRouter& router_;
+  const std::shared_ptr<Database> database_;
+  Executor& executor_;
+  const WallClock& wall_clock_;
+  std::map<std::string, OperationsMessage> messages_;  // The latest of each satellite.
+  std::deque<std::string> satellites_;                 // The keys of messages_, in the order of arrival.
+  OptionalTime write_time_;                            // nullopt during a transaction.
+  TimePoint ledger_time_;
+};
+
+}  // namespace crossflow

@@ -1,0 +1,32 @@
+// Writes the tables `acceptances` and `satellite_reports`, which list the accepted files that are not released.
+#pragma once
+
+#include <span>
+
+#include "base/core/time.hpp"
+#include "fleet/acceptances/acceptances.pb.h"
+#include "ground/database/database.hpp"
+
+namespace crossflow {
+
+/// After this time without a batch, a satellite's rows are backed up, and its files get no estimate.
+inline constexpr Duration kSatelliteSilenceTimeout = 60s;
+
+struct SatelliteBatch {
+  std::string satellite;
+  acceptances::Batch batch;
+  WallTime time;  ///< When the satellite sent it, by this node's clock.
+};
+
+/// Applies the batches in one transaction, and skips invalid entries. Returns for each whether the catalog has it,
+/// which it does not if it lacks the previous one. Idempotent.
+Result<std::vector<bool>> record_batches(Database& database, std::span<const SatelliteBatch> batches, WallTime now);
+/// Applies a page of new ledger rows to the acceptances, and marks those of silent satellites for the backup. Returns
+/// whether further pages remain.
+Result<bool> follow_ledger(Database& database, WallTime now);
+/// Gives the open files of `satellite` the state "lost", or with `is_only_missing` those that its spool lacks. A file
+/// that the satellite reports afterwards is open again. Returns the rows (tenant, file count, bytes) of the change.
+Result<std::vector<SqlRow>> declare_files_lost(Database& database, const std::string& satellite, bool is_only_missing,
+                                               WallTime now);
+
+}  // namespace crossflow
