@@ -608,6 +608,31 @@ paths:
       operationId: withdrawCommand
       summary: Stop sending a command. A copy that is already on its way can still run.
       responses: *command_responses
+  /v1/fleet/rollouts:
+    get:
+      operationId: listRollouts
+      summary: List the rollouts, newest first. To start one, submit commands that share a `nonce` and a `rollout`.
+      responses:
+        "200":
+          description: The rollouts, without their commands.
+          content:
+            application/json:
+              schema: { type: object, properties: { rollouts: { type: array, items: { $ref: "#/components/schemas/Rollout" } } } }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/fleet/rollouts/{id}:
+    parameters: *command_id
+    get:
+      operationId: getRollout
+      summary: Get a rollout with its commands.
+      responses: &rollout_responses
+        "200": { description: The rollout., content: { application/json: { schema: { $ref: "#/components/schemas/Rollout" } } } }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/fleet/rollouts/{id}/stop:
+    parameters: *command_id
+    post:
+      operationId: stopRollout
+      summary: Withdraw its unfinished commands. A satellite that has not confirmed its change rolls back after its timeout.
+      responses: *rollout_responses
   /v1/fleet/uploads:
     post:
       operationId: addUploadContents
@@ -772,9 +797,26 @@ components:
         deadline: { type: [string, "null"], format: date-time }
         is_late: { type: boolean, description: The deadline passed before the release. A list judges by the receipt. }
         failure_reason: { type: [string, "null"] }
+    Rollout:
+      type: object
+      properties:
+        id: { type: string }
+        description: { type: string }
+        signer: { type: string }
+        issue_time: { type: string, format: date-time }
+        state: { enum: [running, succeeded, stopped, failed], description: "A failed one has ended without a stop, but not every command has succeeded." }
+        stop_reason: { type: [string, "null"] }
+        canaries: { type: integer }
+        max_active: { type: integer }
+        max_failures: { type: integer }
+        counts: { type: object, additionalProperties: { type: integer }, description: "The commands that are held, active, succeeded, failed, expired and withdrawn." }
+        commands: { type: array, items: { $ref: "#/components/schemas/Command" } }
     Command:
       type: object
       properties:
+        rollout_id: { type: [string, "null"] }
+        is_held: { type: boolean, description: It waits until its rollout releases it. }
+        is_canary: { type: boolean }
         is_confirmed: { type: boolean, description: "The command is durable in the catalog and in a store, and for a cancellation so is the ledger's decision." }
         ledger_outcome: { description: "That decision, once this ground node knows it. A product is always cancelled, although its earlier releases stay.", enum: [cancelled, released, null] }
         id: { type: string }

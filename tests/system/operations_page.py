@@ -48,6 +48,6 @@ def submit_command(browser: Browser, action: str, **fields: str) -> None:
     for name, value in fields.items():
         browser.fill_field(f"#command-form [name={name}]", value)
     browser.click_button("command-form", "Sign and send")
-    if action in ("cancel", "set"):
+    if action in ("cancel", "set", "watch", "activate", "roll-back", "remove-upload"):
         browser.driver.switch_to.alert.accept()
     wait_until(lambda: "Sending" not in browser.get_text("command-note"))

@@ -63,4 +63,5 @@ def make_fleet_responses(plane_count: int, plane_size: int) -> dict[str, Any]:
         "/v1/fleet/usage": {"tenants": usage},
         "/v1/fleet/transfers": {"transfers": [], "match_count": 0, "unlisted_count": 0},
         "/v1/fleet/commands": {"commands": []},
+        "/v1/fleet/rollouts": {"rollouts": []},
     }

@@ -27,6 +27,12 @@ bool flush_standard_output() {
   return std::cout.flush().good() && std::fflush(stdout) == 0 && std::ferror(stdout) == 0;
 }
 
+void ignore_environment(CLI::App& command) {
+  for (CLI::Option* option : command.get_options()) option->envname("");
+  for (CLI::App* child : command.get_subcommands([](CLI::App* /*command*/) { return true; }))
+    ignore_environment(*child);
+}
+
 /// CLI11 also reads the environment for subcommands that are not selected. Siblings share their variables, so that
 /// would overwrite an explicit option.
 void limit_environment_to_selected_subcommand(CLI::App& parent) {
@@ -35,8 +41,7 @@ void limit_environment_to_selected_subcommand(CLI::App& parent) {
     limit_environment_to_selected_subcommand(*command);
     command->preparse_callback([commands, command](std::size_t /*argument_count*/) {
       for (CLI::App* sibling : commands) {
-        if (sibling == command) continue;
-        for (CLI::Option* option : sibling->get_options()) option->envname("");
+        if (sibling != command) ignore_environment(*sibling);
       }
     });
   }

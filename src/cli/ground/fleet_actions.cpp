@@ -1,11 +1,13 @@
 #include "cli/ground/fleet_actions.hpp"
 
+#include <thread>
+
 #include "api/client/remote_status.hpp"
 #include "api/common/url_encoding.hpp"
 #include "base/core/json_text.hpp"
+#include "base/naming/product_metadata.hpp"
 #include "cli/common/exit_code.hpp"
 #include "fleet/authority/key_directory.hpp"
-#include "fleet/operations/command_builder.hpp"
 #include "fleet/operations/command_client.hpp"
 #include "fleet/operations/fleet_text.hpp"
 
@@ -17,6 +19,7 @@ using Json = nlohmann::ordered_json;
 constexpr Duration kQueryTimeout = 30s;
 /// A satellite that is in contact answers sooner.
 constexpr Duration kWaitNoticeDelay = 3s;
+constexpr Duration kRolloutCheckInterval = 1s;
 
 /// Omits the parameters that are empty.
 std::string make_target(std::string target, std::initializer_list<std::pair<const char*, std::string>> parameters) {
@@ -183,7 +186,70 @@ void warn_about_omitted_satellites(const FleetActionOptions& options, std::span<
   }
 }
 
+Result<std::vector<std::string>> select_satellites(CommandClient& client, const FleetActionOptions& options) {
+  if (std::ranges::count(std::array{options.selects_all, options.domain.has_value(), !options.nodes.empty()}, true) !=
+      1)
+    return make_error(ErrorCode::InvalidArgument, "give either the names of satellites or --all or --domain");
+  if (!options.nodes.empty()) return options.nodes;
+  ASSIGN_OR_RETURN(std::vector<std::string> nodes, client.list_satellites(options.domain));
+  if (options.selects_all) warn_about_omitted_satellites(options, nodes);
+  return nodes;
+}
+
+Result<> run_selected_commands(const FleetActionOptions& options, const commands::Command& command) {
+  ASSIGN_OR_RETURN(CommandClient client, open_client(options));
+  ASSIGN_OR_RETURN(const std::vector<std::string> nodes, select_satellites(client, options));
+  return run_commands(client, options, nodes, command);
+}
+
+/// Waits through a restart of the ground node.
+Result<> wait_for_rollout(const FleetActionOptions& options, const std::string& id) {
+  HttpClient client(options.fleet.socket_path, kQueryTimeout);
+  const auto fetch_rollout = [&] { return client.send_get("/v1/fleet/rollouts/" + encode_url_component(id)); };
+  const TimePoint deadline = get_wait_deadline(options);
+  ASSIGN_OR_RETURN(Json rollout, fetch_rollout().and_then(parse_json_object));
+  for (std::string progress; rollout.at("state") == "running" && TimePoint::clock::now() < deadline;) {
+    if (std::exchange(progress, format_rollout_progress(rollout)) != format_rollout_progress(rollout))
+      fmt::print(stderr, "{}", progress);
+    std::this_thread::sleep_for(kRolloutCheckInterval);
+    const Result<Json> latest = fetch_rollout().and_then(parse_json_object);
+    if (!latest && latest.error().code != ErrorCode::Unavailable) RETURN_IF_ERROR(latest);
+    rollout = latest.value_or(rollout);
+  }
+  RETURN_IF_ERROR(print_response(options, dump_json(rollout) + '\n', format_rollout));
+  const Json& state = rollout.at("state");
+  if (state == "succeeded" || (state == "running" && options.skips_wait)) return {};
+  if (state == "running")
+    return make_error(ErrorCode::Unavailable,
+                      "the ground continues the rollout; follow it with 'crossflow fleet rollout wait {}'", id);
+  if (state == "failed") return make_error(ErrorCode::Io, "the rollout has not succeeded on every satellite");
+  return make_error(ErrorCode::Io, "the rollout has stopped, because {}", rollout.value("stop_reason", ""));
+}
+
+/// The command for one named satellite is no rollout.
+Result<> run_rollout(const FleetActionOptions& options, commands::Command command) {
+  ASSIGN_OR_RETURN(CommandClient client, open_client(options));
+  ASSIGN_OR_RETURN(const std::vector<std::string> nodes, select_satellites(client, options));
+  if (options.nodes.size() == 1) return run_commands(client, options, nodes, command);
+  *command.mutable_rollout() = make_rollout(options.rollout_limits, nodes.size());
+  ASSIGN_OR_RETURN(const std::vector<Json> statuses, client.submit_commands(nodes, command));
+  if (!statuses.front().at("is_confirmed")) RETURN_IF_ERROR(check_command_success(statuses.front()));
+  return wait_for_rollout(options, statuses.front().at("rollout_id"));
+}
+
 }  // namespace
+
+Result<> show_rollouts(const FleetActionOptions& options) {
+  return print_query(options, "/v1/fleet/rollouts", format_rollouts);
+}
+
+Result<> follow_rollout(const FleetActionOptions& options) { return wait_for_rollout(options, options.command_id); }
+
+Result<> stop_rollout(const FleetActionOptions& options) {
+  const std::string target = fmt::format("/v1/fleet/rollouts/{}/stop", encode_url_component(options.command_id));
+  return print_response(options, HttpClient(options.fleet.socket_path, kQueryTimeout).send_post(target),
+                        format_rollout);
+}
 
 Result<> show_fleet_status(const FleetActionOptions& options) {
   if (!options.node.empty())
@@ -242,8 +308,21 @@ Result<> recover_remote_spool(const std::string& step, const FleetActionOptions&
 }
 
 Result<> send_remote_file(const FleetActionOptions& options) {
-  ASSIGN_OR_RETURN(const commands::Command command,
-                   make_send_command(options.path, {options.tenant, options.file_id}, options.priority));
+  std::map<std::string, std::string> metadata;
+  for (const std::string& entry : options.assignments) {
+    const std::size_t separator = entry.find('=');
+    if (separator == std::string::npos ||
+        !metadata.emplace(entry.substr(0, separator), entry.substr(separator + 1)).second)
+      return make_error(ErrorCode::InvalidArgument, "--metadata is {:?}; expected KEY=VALUE, and each key once", entry);
+  }
+  if (!options.replaced_file_id.empty()) {
+    RETURN_IF_ERROR(validate_file_id(options.replaced_file_id));
+    if (options.file_id == options.replaced_file_id)
+      return make_error(ErrorCode::InvalidArgument, "--file-id equals --replaces, but a file ID is released only once");
+    metadata[kReplacedIdKey] = options.replaced_file_id;
+  }
+  ASSIGN_OR_RETURN(const commands::Command command, make_send_command(options.path, {options.tenant, options.file_id},
+                                                                      options.priority, metadata, options.name));
   return run_command(options, options.node, command);
 }
 
@@ -252,19 +331,32 @@ Result<> fetch_remote_logs(const FleetActionOptions& options) {
 }
 
 Result<> change_remote_settings(const FleetActionOptions& options) {
-  ASSIGN_OR_RETURN(const commands::Command command,
-                   make_settings_command(options.assignments, options.rollback_seconds));
-  return run_command(options, options.node, command);
+  const std::vector<std::string>& arguments = options.assignments;
+  // The last argument is a setting in any case.
+  const auto first_setting = std::find_if(arguments.begin(), arguments.end() - 1,
+                                          [](const std::string& text) { return text.find('=') != std::string::npos; });
+  FleetActionOptions selection = options;
+  selection.nodes.assign(arguments.begin(), first_setting);
+  return make_settings_command({first_setting, arguments.end()}, options.rollback_seconds)
+      .and_then(std::bind_front(run_rollout, selection));
+}
+
+Result<> activate_software(bool is_rollback, const FleetActionOptions& options) {
+  return make_activation_command(options.name, is_rollback, options.rollback_seconds, options.soak_seconds)
+      .and_then(std::bind_front(run_rollout, options));
+}
+
+Result<> list_remote_uploads(const FleetActionOptions& options) {
+  return run_selected_commands(options, make_upload_listing_command());
+}
+
+Result<> remove_remote_upload(const FleetActionOptions& options) {
+  return make_upload_removal_command(options.name).and_then(std::bind_front(run_selected_commands, options));
 }
 
 Result<> upload_file(const FleetActionOptions& options) {
-  if (options.selects_all != options.nodes.empty())
-    return make_error(ErrorCode::InvalidArgument, "give either the names of satellites or --all");
   ASSIGN_OR_RETURN(CommandClient client, open_client(options));
-  ASSIGN_OR_RETURN(const std::vector<std::string> nodes,
-                   options.selects_all ? client.list_satellites() : options.nodes);
-  if (options.selects_all) warn_about_omitted_satellites(options, nodes);
-  if (nodes.empty()) return make_error(ErrorCode::NotFound, "the ground node has not heard from any satellite");
+  ASSIGN_OR_RETURN(const std::vector<std::string> nodes, select_satellites(client, options));
   commands::Command command;
   ASSIGN_OR_RETURN(*command.mutable_upload_file(), client.stage_upload(options.path, options.name));
   command.mutable_upload_file()->set_may_replace(options.may_replace);

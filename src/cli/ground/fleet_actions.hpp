@@ -1,6 +1,7 @@
 // What the subcommands of `crossflow fleet` do (docs/operations.md). Each prints its result to standard output.
 #pragma once
 
+#include "fleet/operations/command_builder.hpp"
 #include "fleet/operations/command_defaults.hpp"
 #include "fleet/publishing/fleet_commands.hpp"
 
@@ -11,6 +12,8 @@ struct FleetActionOptions {
   std::string node;
   std::vector<std::string> nodes;
   bool selects_all = false;
+  std::optional<std::string> domain;
+  RolloutLimits rollout_limits;
   std::string tenant;
   std::string transfer;  ///< TENANT/FILE_ID.
   bool selects_product = false;
@@ -25,6 +28,7 @@ struct FleetActionOptions {
   std::optional<double> timeout_seconds;
   std::uint32_t lifetime_hours = kDefaultCommandLifetimeHours;
   std::uint32_t rollback_seconds = kDefaultRollbackSeconds;
+  std::uint32_t soak_seconds = kDefaultSoakSeconds;
 
   std::string path;
   std::string name;
@@ -32,7 +36,8 @@ struct FleetActionOptions {
   bool may_replace = false;
   std::string log_level = "info";
   std::uint32_t line_count = kDefaultLogLineCount;
-  std::vector<std::string> assignments;
+  std::string replaced_file_id;
+  std::vector<std::string> assignments;  ///< KEY=VALUE. Those of `set` follow the names of its satellites.
 };
 
 Result<> show_fleet_status(const FleetActionOptions& options);
@@ -41,6 +46,9 @@ Result<> show_fleet_transfers(const FleetActionOptions& options);
 Result<> show_commands(const FleetActionOptions& options);
 Result<> show_command_result(const FleetActionOptions& options);
 Result<> withdraw_command(const FleetActionOptions& options);
+Result<> show_rollouts(const FleetActionOptions& options);
+Result<> follow_rollout(const FleetActionOptions& options);
+Result<> stop_rollout(const FleetActionOptions& options);
 
 /// `change` is that of commands.ChangeTransfer.
 Result<> change_remote_transfer(const std::string& change, const FleetActionOptions& options);
@@ -50,6 +58,9 @@ Result<> send_remote_file(const FleetActionOptions& options);
 Result<> fetch_remote_logs(const FleetActionOptions& options);
 Result<> change_remote_settings(const FleetActionOptions& options);
 Result<> upload_file(const FleetActionOptions& options);
+Result<> list_remote_uploads(const FleetActionOptions& options);
+Result<> remove_remote_upload(const FleetActionOptions& options);
+Result<> activate_software(bool is_rollback, const FleetActionOptions& options);
 Result<> rotate_remote_key(const FleetActionOptions& options);
 
 }  // namespace crossflow

@@ -45,6 +45,27 @@ struct FleetCommandTable {
   void add_node_argument(CLI::App& command) const {
     command.add_option("node", options->node, "The satellite's name")->required();
   }
+  void add_group_options(CLI::App& command) const {
+    command.add_flag("--all", options->selects_all, "Select every satellite that has ever reported");
+    command.add_option("--domain", options->domain, "Select the satellites of this domain");
+  }
+  void add_selection(CLI::App& command) const {
+    command.add_option("node", options->nodes, "The satellites' names");
+    add_group_options(command);
+  }
+  void add_rollout_options(CLI::App& command) const {
+    RolloutLimits& limits = options->rollout_limits;
+    command.add_option("--canaries", limits.canary_count, "This many satellites must succeed first; the default is 1%")
+        ->check(CLI::Range(0, 100'000));
+    command
+        .add_option("--max-active", limits.max_active_count,
+                    "The most satellites that change at once; the default is 10%")
+        ->check(CLI::Range(1, 100'000));
+    command
+        .add_option("--max-failures", limits.max_failure_count, "Stop after more failures than this; the default is 5%")
+        ->check(CLI::Range(0, 100'000));
+    add_rollback_option(command);
+  }
   void add_rollback_option(CLI::App& command) const {
     command
         .add_option("--rollback-after", options->rollback_seconds,
@@ -103,6 +124,10 @@ void add_node_changes(const FleetCommandTable& table) {
   send.add_option("path", options.path, "An absolute path in one of the satellite's send_directories")->required();
   send.add_option("-t,--tenant", options.tenant, "The tenant that receives the file")->required();
   send.add_option("--file-id", options.file_id, "The default is the command's ID");
+  send.add_option("--name", options.name, "The default is the path within its send directory");
+  send.add_option("--metadata", options.assignments, "KEY=VALUE; repeat it for each entry")->allow_extra_args(false);
+  send.add_option("--replaces", options.replaced_file_id,
+                  "The ID of a lost or cancelled file that this one stands for");
   send.add_option("--priority", options.priority, "bulk, normal or urgent")->capture_default_str();
 
   CLI::App& logs = table.add_signed_command("logs", "Fetch the latest lines of a satellite's log", fetch_remote_logs);
@@ -110,15 +135,17 @@ void add_node_changes(const FleetCommandTable& table) {
   logs.add_option("--level", options.log_level, "The lowest level to include")->capture_default_str();
   logs.add_option("-n,--lines", options.line_count, "The most lines to fetch")->capture_default_str();
 
-  CLI::App& set = table.add_signed_command("set", "Change a satellite's configuration", change_remote_settings);
-  table.add_node_argument(set);
-  set.add_option("setting", options.assignments, "KEY=VALUE, or KEY= to restore the configured value")->required();
-  table.add_rollback_option(set);
+  CLI::App& set =
+      table.add_signed_command("set", "Change satellites' configuration, or their watches", change_remote_settings);
+  set.add_option("setting", options.assignments,
+                 "The satellites' names, and then KEY=VALUE, or KEY= to restore the configured value")
+      ->required();
+  table.add_group_options(set);
+  table.add_rollout_options(set);
 
   CLI::App& upload = table.add_signed_command("upload", "Copy a file to satellites' upload directories", upload_file);
   upload.add_option("file", options.path, "The local file")->required();
-  upload.add_option("node", options.nodes, "The satellites' names");
-  upload.add_flag("--all", options.selects_all, "Select every satellite that has ever reported");
+  table.add_selection(upload);
   upload.add_option("--name", options.name, "The file's name on the satellites");
   upload.add_flag("--replace", options.may_replace, "Replace a file that has this name and other contents");
 
@@ -128,6 +155,39 @@ void add_node_changes(const FleetCommandTable& table) {
   table.add_node_argument(rotate);
   table.add_timeout_option(rotate);
   table.add_rollback_option(rotate);
+}
+
+void add_software_commands(const FleetCommandTable& table) {
+  FleetActionOptions& options = *table.options;
+  table.add_selection(table.add_signed_command("list-uploads", "List the time, size and name of satellites' uploads",
+                                               list_remote_uploads));
+  CLI::App& remove =
+      table.add_signed_command("remove-upload", "Delete an upload from satellites", remove_remote_upload);
+  CLI::App& activate = table.add_signed_command("activate", "Make satellites run uploaded software",
+                                                std::bind_front(activate_software, false));
+  CLI::App& roll_back =
+      table.add_signed_command("roll-back", "Return the satellites that run this upload to their previous software",
+                               std::bind_front(activate_software, true));
+  for (CLI::App* command : {&remove, &activate, &roll_back}) {
+    command->add_option("name", options.name, "The upload's name")->required();
+    table.add_selection(*command);
+  }
+  for (CLI::App* command : {&activate, &roll_back}) {
+    table.add_rollout_options(*command);
+    command->add_option("--soak", options.soak_seconds, "A version must run for this many seconds before it is kept")
+        ->check(CLI::Range(0, 86'400))
+        ->capture_default_str();
+  }
+}
+
+void add_rollout_commands(const FleetCommandTable& fleet) {
+  CLI::App* const parent = fleet.parent.add_subcommand("rollout", "Follow or stop a change of many satellites");
+  const FleetCommandTable table{*parent->require_subcommand(1), fleet.exit_code, fleet.options};
+  table.add_query("list", "List the rollouts, newest first", show_rollouts);
+  CLI::App& wait = table.add_query("wait", "Wait for a rollout, and print its result", follow_rollout);
+  table.add_wait_options(wait);
+  for (CLI::App* command : {&wait, &table.add_query("stop", "Withdraw its unfinished commands", stop_rollout)})
+    command->add_option("id", table.options->command_id, "The rollout's ID")->required();
 }
 
 void add_recovery_steps(const FleetCommandTable& table) {
@@ -178,6 +238,8 @@ void add_fleet_commands(CLI::App& app, int& exit_code) {
   add_queries(table);
   add_transfer_changes(table);
   add_node_changes(table);
+  add_software_commands(table);
+  add_rollout_commands(table);
   add_recovery_steps(table);
   add_page_command(table);
 }

@@ -1,6 +1,8 @@
 #include "daemon/configuration/configuration.hpp"
 
+#include <fmt/ranges.h>
 #include <sys/un.h>
+#include <unistd.h>
 
 #include <set>
 
@@ -103,8 +105,12 @@ void reject_overlap(ConfigurationTable& table, std::string_view key, const std::
   const CredentialFiles& keys = configuration.credential_files;
   std::vector<fs::path> other_paths{configuration.state_directory, keys.private_key, configuration.path,
                                     configuration.operations.rotated_key_file};
-  if (path == configuration.operations.upload_directory)
-    other_paths.insert(other_paths.end(), {keys.certificate, keys.ca_certificate});
+  const OperationsSettings& operations = configuration.operations;
+  if (key != "directory") other_paths.insert(other_paths.end(), {keys.certificate, keys.ca_certificate});
+  for (const std::string& other :
+       {operations.upload_directory.value_or(""), operations.software_directory, operations.software_installer}) {
+    if (!other.empty()) other_paths.emplace_back(other);
+  }
   for (const WatchSettings& other : configuration.watches) other_paths.emplace_back(other.directory);
   // A tenant's link must not make the configuration invalid. It is refused where it would be followed.
   const auto resolve_path = [](const std::string& text) {
@@ -118,7 +124,7 @@ void reject_overlap(ConfigurationTable& table, std::string_view key, const std::
   }
 }
 
-/// The watches must have been read.
+/// The watches of the file must have been read.
 void read_operations(ConfigurationTable& table, NodeConfiguration& configuration) {
   OperationsSettings& settings = configuration.operations;
   for (const std::string& directory : table.get_strings("send_directories").value_or(std::vector<std::string>()))
@@ -127,8 +133,18 @@ void read_operations(ConfigurationTable& table, NodeConfiguration& configuration
   if (settings.rotated_key_file == configuration.credential_files.private_key)
     table.reject_key("rotated_key_file", "expected another file than keys.private_key");
   settings.rotated_key_file = select_rotated_key_path(settings.rotated_key_file, configuration.credential_files);
-  settings.upload_directory = table.get_path("upload_directory");
-  if (settings.upload_directory) reject_overlap(table, "upload_directory", *settings.upload_directory, configuration);
+  for (const std::string& directory : table.get_strings("watch_directories").value_or(std::vector<std::string>()))
+    settings.watch_directories.push_back(table.resolve_path(directory));
+  if (table.has_key("software_installer") || table.has_key("software_directory"))
+    table.require_keys({"software_installer", "software_directory", "upload_directory"});
+  settings.software_installer = table.get_path("software_installer").value_or("");
+  const auto read_directory = [&](std::string_view key) {
+    std::optional<std::string> path = table.get_path(key);
+    if (path) reject_overlap(table, key, *path, configuration);
+    return path;
+  };
+  settings.upload_directory = read_directory("upload_directory");
+  settings.software_directory = read_directory("software_directory").value_or("");
 }
 
 Result<CompletionMode> parse_completion(std::string_view text) {
@@ -160,7 +176,7 @@ void read_watch_completion(ConfigurationTable& root, std::vector<WatchSettings>&
   }
 }
 
-void read_watch(ConfigurationTable& table, NodeConfiguration& configuration) {
+WatchSettings& read_watch(ConfigurationTable& table, NodeConfiguration& configuration) {
   table.require_keys({"directory", "tenant"});
   WatchSettings watch{.tenant = table.get_string("tenant").value_or("")};
   if (const Result<> valid = validate_tenant_name(watch.tenant); !valid)
@@ -174,13 +190,41 @@ void read_watch(ConfigurationTable& table, NodeConfiguration& configuration) {
   if (watch.marker.find('/') != std::string::npos) table.reject_key("marker", "expected a name without a slash");
   if (table.has_key("marker") && watch.completion != CompletionMode::Marker && !watch.needs_checksums())
     table.reject_key("marker", R"(this key needs completion = "marker" or "checksum")");
+  watch.sidecar_suffix = table.get_string("sidecar").value_or("");
+  if (table.has_key("sidecar") &&
+      (!watch.sidecar_suffix.starts_with('.') || watch.sidecar_suffix.find('/') != std::string::npos ||
+       watch.sidecar_suffix.ends_with(watch.marker)))
+    table.reject_key("sidecar",
+                     R"(expected a suffix such as ".json", without a slash and other than that of a marker)");
   watch.settle_time = table.get_duration("settle_s", 1s, 0.01, 86'400).value_or(watch.settle_time);
   watch.rescan_interval = table.get_duration("rescan_s", 1s, 1, 86'400).value_or(watch.rescan_interval);
   watch.ignore_patterns = table.get_strings("ignore").value_or(watch.ignore_patterns);
 
   watch.directory = table.get_path("directory").value_or("");
   reject_overlap(table, "directory", watch.directory, configuration);
-  configuration.watches.push_back(std::move(watch));
+  return configuration.watches.emplace_back(std::move(watch));
+}
+
+/// A command can set these watches, so each must be within operations.watch_directories.
+void read_named_watches(ConfigurationTable& watches, NodeConfiguration& configuration) {
+  std::set<std::string> names;
+  for (const auto& [key, value] : watches.list_values({})) names.insert(key.substr(0, key.find('.')));
+  const std::vector<std::string>& roots = configuration.operations.watch_directories;
+  for (const std::string& name : names) {
+    watches.read_table(name, [&](ConfigurationTable& table) {
+      table.require_keys({"completion"});
+      WatchSettings& watch = read_watch(table, configuration);
+      const fs::path directory = watch.directory;
+      const auto root =
+          std::ranges::find_if(roots, [&](const std::string& path) { return is_within_directory(directory, path); });
+      if (root != roots.end()) watch.allowed_root = *root;
+      if (root == roots.end() || std::ranges::count(directory.lexically_relative(*root), "..") > 0) {
+        table.reject_key("directory",
+                         fmt::format("expected a path without \"..\" within operations.watch_directories: [{}]",
+                                     fmt::join(roots, ", ")));
+      }
+    });
+  }
 }
 
 /// The sender takes an overflow for congestion, so the buffer outlasts a pause of this node (journal/byte-cost.md).
@@ -224,8 +268,9 @@ void read_root(ConfigurationTable& root, NodeConfiguration& configuration, Netwo
     configuration.protected_paths.push_back(root.resolve_path(path));
   root.read_table("store", [&](ConfigurationTable& table) { read_store(table, configuration.store); });
   root.read_tables("watch", [&](ConfigurationTable& table) { read_watch(table, configuration); });
-  read_watch_completion(root, configuration.watches);
   root.read_table("operations", [&](ConfigurationTable& table) { read_operations(table, configuration); });
+  root.read_table("watches", [&](ConfigurationTable& table) { read_named_watches(table, configuration); });
+  read_watch_completion(root, configuration.watches);
 }
 
 tl::unexpected<Error> make_key_error(const NodeConfiguration& configuration, std::string_view key,
@@ -276,6 +321,15 @@ Result<> check_configured_resources(const NodeConfiguration& configuration) {
   if (configuration.api.metrics_address) {
     if (const auto address = SocketAddress::parse(*configuration.api.metrics_address); !address)
       return make_key_error(configuration, "api.metrics_listen", address.error().message);
+  }
+  const OperationsSettings& operations = configuration.operations;
+  if (!operations.software_installer.empty()) {
+    if (access(operations.software_installer.c_str(), X_OK) != 0)
+      return make_key_error(configuration, "operations.software_installer",
+                            operations.software_installer + " is not executable");
+    if (access((operations.software_directory + '/').c_str(), W_OK) != 0)
+      return make_key_error(configuration, "operations.software_directory",
+                            operations.software_directory + " is not a writable directory; create it");
   }
   for (const WatchSettings& watch : configuration.watches) {
     if (std::error_code error; !fs::is_directory(watch.directory, error))
@@ -330,7 +384,8 @@ Result<> check_configured_role(const NodeConfiguration& configuration, Role role
   if (role != Role::Satellite && !configuration.watches.empty())
     return make_key_error(configuration, "watch", wrong_role);
   const OperationsSettings& operations = configuration.operations;
-  if (role != Role::Satellite && (operations.upload_directory || !operations.send_directories.empty()))
+  if (role != Role::Satellite &&
+      (operations.upload_directory || !operations.send_directories.empty() || !operations.watch_directories.empty()))
     return make_key_error(configuration, "operations", wrong_role);
   return {};
 }

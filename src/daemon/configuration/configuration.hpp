@@ -33,6 +33,9 @@ struct OperationsSettings {
   std::vector<std::string> send_directories;
   std::optional<std::string> upload_directory;
   std::string rotated_key_file;
+  std::string software_installer;  ///< Empty if no software can be activated.
+  std::string software_directory;
+  std::vector<std::string> watch_directories;
 };
 
 /// Every path is absolute.

@@ -8,13 +8,19 @@ namespace {
 constexpr std::string_view kRemoteKeys =
     " disabled_features domain express_file_bytes generation_size listen log.format log.level min_segment_bytes mtu"
     " open_loop_loss packet_threads path_count poll_interval_ms ports relay_buffer_bytes round_period_ms"
-    " socket_buffer_bytes spool_bytes striped_file_bytes transmit_start udp_offload watch_completion worker_threads ";
+    " socket_buffer_bytes spool_bytes striped_file_bytes transmit_start udp_offload watch_completion watches.NAME"
+    " worker_threads ";
 constexpr std::string_view kSeparator = " = ";
 
 }  // namespace
 
 Result<> set_override(SettingOverrides& overrides, const std::string& key, const std::string& value) {
-  if (key.find(' ') != std::string::npos || kRemoteKeys.find(' ' + key + ' ') == std::string_view::npos) {
+  constexpr std::string_view kWatchPrefix = "watches.";
+  constexpr std::string_view kNameCharacters = "abcdefghijklmnopqrstuvwxyzABCDEFGHIJKLMNOPQRSTUVWXYZ0123456789_-";
+  const bool is_watch = key.starts_with(kWatchPrefix) && key.size() > kWatchPrefix.size() &&
+                        key.find_first_not_of(kNameCharacters, kWatchPrefix.size()) == std::string::npos;
+  if (!is_watch &&
+      (key.find(' ') != std::string::npos || kRemoteKeys.find(' ' + key + ' ') == std::string_view::npos)) {
     return make_error(ErrorCode::InvalidArgument, "{:?} cannot be set from the ground; these keys can:{}",
                       std::string_view(key), kRemoteKeys.substr(0, kRemoteKeys.size() - 1));
   }

@@ -1,5 +1,8 @@
 #include "daemon/process/change_supervisor.hpp"
 
+#include <fcntl.h>
+#include <sys/stat.h>
+
 #include "base/file_system/file_system.hpp"
 #include "daemon/configuration/rotated_key.hpp"
 
@@ -44,6 +47,23 @@ Result<> check_same_paths(const NodeConfiguration& running, const NodeConfigurat
                         next.path.string(), key);
   }
   return {};
+}
+
+/// Nobody has a shell to create the directory. It gets the mode of its parent, which admits the producers.
+Result<> prepare_added_watch(const WatchSettings& watch) {
+  if (watch.allowed_root.empty()) return {};
+  RETURN_IF_ERROR(watch.check_ignore_patterns());
+  ASSIGN_OR_RETURN(const std::filesystem::path path, watch.resolve_directory());
+  ASSIGN_OR_RETURN(const FileDescriptor parent, open_canonical_directory(path.parent_path()));
+  if (struct stat status{};
+      fstat(parent.get(), &status) == 0 && mkdirat(parent.get(), path.filename().c_str(), S_IRWXU) == 0) {
+    fchmodat(parent.get(), path.filename().c_str(), status.st_mode & ALLPERMS, AT_SYMLINK_NOFOLLOW);
+    std::ignore = get_posix_file_system().sync_directory(path.parent_path());
+  } else if (errno != EEXIST) {
+    return make_errno_error(ErrorCode::InvalidArgument, "cannot create the watched directory {}", watch.directory);
+  }
+  if (open_canonical_directory(path)) return {};
+  return make_error(ErrorCode::InvalidArgument, "{} is not a directory", watch.directory);
 }
 
 /// Returns the index in `source` of each port of `target`, or nullopt if `source` lacks that port. Ports match by both
@@ -249,6 +269,11 @@ Result<> ChangeSupervisor::request_change(PendingChange change, Duration timeout
   }
   ASSIGN_OR_RETURN(const std::unique_ptr<Credentials> credentials, make_credentials(values.credentials));
   RETURN_IF_ERROR(check_same_node(credentials_->get_identity(), credentials->get_identity()));
+  for (const WatchSettings& watch : next.watches) {
+    // The fault of a running watch must not prevent another change.
+    if (std::ranges::count(configuration_.watches, watch.directory, &WatchSettings::directory) == 0)
+      RETURN_IF_ERROR(prepare_added_watch(watch));
+  }
   values = {next.text, "", values.overrides, next.startup_values, values.credentials};
   change.timeout_ms = timeout / 1ms;
   change.contents.insert(0, format_command_line(change.command_id));

@@ -13,6 +13,7 @@
 #include "daemon/process/change_supervisor.hpp"
 #include "daemon/process/fleet_routes.hpp"
 #include "daemon/process/metrics.hpp"
+#include "daemon/process/software_supervisor.hpp"
 #include "daemon/process/state_directory.hpp"
 #include "daemon/runtime/clock.hpp"
 #include "daemon/runtime/event_loop.hpp"
@@ -86,6 +87,8 @@ class Daemon {
     RETURN_IF_ERROR(start_servers());
     faults_.record_result("state_directory", state_directory_.get_fault());
     faults_.record_result("settings", change_supervisor_.get_status());
+    if (const std::optional<SoftwareRecord>& software = get_running_software(); software && !software->fault.empty())
+      faults_.record_result("software", make_error(ErrorCode::Io, "{}", software->fault));
     telemetry_.emplace(node_->get_fleet_agent().get_operations_router());
     component_checker_ = start_periodic_thread(kComponentCheckInterval, [this] { return check_components(); });
     const auto stop_daemon = [this] {
@@ -99,7 +102,7 @@ class Daemon {
     log_event(LogLevel::Info, "node_started",
               {{"node", identity.name},
                {"role", to_string(identity.role)},
-               {"version", CROSSFLOW_VERSION},
+               {"version", get_software_version()},
                {"api_socket", configuration_.api.socket_path}});
     ChangeLogger change_logger;
     loop_->run(std::bind_front(&Daemon::send_due_telemetry, this), [&](TimePoint now) {
@@ -190,7 +193,7 @@ class Daemon {
                       .process = {.uptime = now - start_time_},
                       .loop = loop_->get_statistics()};
     role_->add_counters(report);
-    TelemetryInput input{.version = CROSSFLOW_VERSION,
+    TelemetryInput input{.version = get_software_version(),
                          .errors = list_recent_log_lines(LogLevel::Error, kRecentErrorCount, now - kRecentErrorPeriod)};
     role_->prepare_telemetry(input, now);
     telemetry_->send_report(report, input, now);
@@ -397,6 +400,10 @@ Result<> run_daemon(const std::filesystem::path& configuration_path, const Daemo
   if (!restart)
     RETURN_IF_ERROR(
         check_supported(configuration, change_supervisor->get_credentials().get_identity().role, components));
+  const std::optional<SoftwareRecord>& software = get_running_software();
+  if (!restart && !software && !configuration.operations.software_installer.empty()) supervise_software(configuration);
+  if (!restart && software && !software->trial_error.empty())
+    log_event(LogLevel::Error, "software_rolled_back", {{"reason", "the new version " + software->trial_error}});
   start_log_thread();
   Result<> result = run_node(*change_supervisor, components, restart);
   flush_log();

@@ -120,7 +120,7 @@ TimePoint decode_time_point(std::uint64_t microseconds) {
 }
 
 bool is_long_running(const commands::Command& command) {
-  return command.has_send_file() || command.has_upload_file() || is_recovery_copy(command);
+  return find_send_request(command) != nullptr || command.has_upload_file() || is_recovery_copy(command);
 }
 
 bool is_cancellation(const commands::Command& command) {
@@ -138,6 +138,11 @@ bool is_recovery_copy(const commands::Command& command) {
 
 bool is_spool_adoption(const commands::Command& command) { return command.recover_spool().step() == "adopt-spool"; }
 
+const commands::SendFile* find_send_request(const commands::Command& command) {
+  if (command.has_send_annotated_file()) return &command.send_annotated_file();
+  return command.has_send_file() ? &command.send_file() : nullptr;
+}
+
 FileKey get_changed_key(const commands::Command& command) {
   return {get_change(command).tenant(), get_change(command).file_id()};
 }
@@ -153,6 +158,8 @@ CommandResource get_resource(const commands::Command& command) {
   if (command.has_change_transfer() || command.has_change_product())
     return get_file_resource({get_change(command).tenant(), command.change_transfer().file_id()});
   if (command.has_upload_file()) return make_resource("uploads", command.upload_file().name());
+  if (command.has_remove_upload()) return make_resource("uploads", command.remove_upload().name());
+  if (command.has_activate_software()) return make_resource("software");
   if (command.has_create_key() || command.has_install_certificate()) return make_resource("key");
   return command.has_change_settings() ? make_resource("settings") : 0;
 }
@@ -172,7 +179,8 @@ std::string describe_command(const commands::Command& command) {
                          change.tenant(), change.file_id(), change.priority().empty() ? "" : " ", change.priority());
     }
     case Command::kSendFile:
-      return fmt::format("send {} for {}", command.send_file().path(), command.send_file().tenant());
+    case Command::kSendAnnotatedFile:
+      return fmt::format("send {} for {}", find_send_request(command)->path(), find_send_request(command)->tenant());
     case Command::kRecoverSpool: {
       const commands::RecoverSpool& recovery = command.recover_spool();
       return recovery.step() + (recovery.name().empty() ? "" : ' ' + recovery.name()) +
@@ -192,6 +200,13 @@ std::string describe_command(const commands::Command& command) {
       return "install certificate";
     case Command::kUploadFile:
       return "upload " + command.upload_file().name();
+    case Command::kListUploads:
+      return "list-uploads";
+    case Command::kRemoveUpload:
+      return "remove-upload " + command.remove_upload().name();
+    case Command::kActivateSoftware:
+      return (command.activate_software().is_rollback() ? "roll-back " : "activate ") +
+             command.activate_software().name();
     case Command::ACTION_NOT_SET:
       break;
   }
@@ -214,12 +229,25 @@ bool may_be_in_any_product(const commands::Outcome& resend_outcome) {
          text.find(fmt::format("{}product ", kProductSeparator)) != std::string::npos;
 }
 
+Result<> validate_upload_name(const std::string& name) {
+  RETURN_IF_ERROR(validate_file_name(name));
+  if (!name.starts_with('.') && name.find('/') == std::string::npos) return {};
+  return make_error(ErrorCode::InvalidArgument, "upload name {:?} must not start with '.' or contain '/'", name);
+}
+
+Result<> validate_activation(const commands::ActivateSoftware& activation) {
+  constexpr std::uint32_t kMinMarginSeconds = 10;  // Two intervals between the copies of a command.
+  constexpr std::uint32_t kMaxTimeoutSeconds = 86'400;
+  const std::uint32_t timeout_s = activation.rollback_timeout_s();
+  if (timeout_s <= kMaxTimeoutSeconds && timeout_s >= std::uint64_t{activation.soak_s()} + kMinMarginSeconds)
+    return validate_upload_name(activation.name());
+  return make_error(ErrorCode::InvalidArgument,
+                    "the rollback timeout is {} s, expected {} s more than the soak time of {} s, and at most {} s",
+                    timeout_s, kMinMarginSeconds, activation.soak_s(), kMaxTimeoutSeconds);
+}
+
 Result<> validate_upload(const commands::UploadFile& upload) {
-  RETURN_IF_ERROR(validate_file_name(upload.name()));
-  if (upload.name().starts_with('.') || upload.name().find('/') != std::string::npos) {
-    return make_error(ErrorCode::InvalidArgument, "upload name {:?} must not start with '.' or contain '/'",
-                      upload.name());
-  }
+  RETURN_IF_ERROR(validate_upload_name(upload.name()));
   if (upload.size() > kMaxUploadBytes || upload.sha256().size() != sizeof(Digest)) {
     return make_error(ErrorCode::InvalidArgument, "an upload needs a SHA-256 and has at most {} bytes; its size is {}",
                       kMaxUploadBytes, upload.size());

@@ -59,6 +59,8 @@ bool is_deletion(const commands::Command& command);
 /// Returns true if `command` spools a copy of content that the spool cannot deliver.
 bool is_recovery_copy(const commands::Command& command);
 bool is_spool_adoption(const commands::Command& command);
+/// Returns null unless `command` sends a file.
+const commands::SendFile* find_send_request(const commands::Command& command);
 /// Returns the transfer or the product that `command` changes.
 FileKey get_changed_key(const commands::Command& command);
 
@@ -79,7 +81,9 @@ bool may_be_in_product(const commands::Outcome& resend_outcome, std::string_view
 /// Returns false only if may_be_in_product() is false for every product.
 bool may_be_in_any_product(const commands::Outcome& resend_outcome);
 /// An upload's name is one path component that does not start with a dot.
+Result<> validate_upload_name(const std::string& name);
 Result<> validate_upload(const commands::UploadFile& upload);
+Result<> validate_activation(const commands::ActivateSoftware& activation);
 
 commands::Outcome to_outcome(const Result<std::string>& result);
 Result<std::string> to_result(const commands::Outcome& outcome);

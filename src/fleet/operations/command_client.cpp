@@ -35,6 +35,10 @@ Result<std::vector<Json>> CommandClient::submit_commands(std::span<const std::st
   if (!targets.log_error.empty() && get_resource(command) != 0)
     return make_error(ErrorCode::Unavailable, "the command was not issued, because it cannot be ordered: {}",
                       targets.log_error);
+  // An earlier ground node would send all commands at once.
+  if (command.has_rollout() && !http_.send_get("/v1/fleet/rollouts"))
+    return make_error(ErrorCode::Unavailable,
+                      "the command was not issued, because the ground node lists no rollouts; upgrade it");
   const WallTime now = WallTime::clock::now();
   command.set_issue_time_ms(now.time_since_epoch() / 1ms);
   command.set_expiry_time_ms((now + lifetime_).time_since_epoch() / 1ms);
@@ -106,12 +110,21 @@ Result<commands::UploadFile> CommandClient::stage_upload(const std::filesystem::
   return make_error(ErrorCode::Conflict, "{} changed while it was read", path.string());
 }
 
-Result<std::vector<std::string>> CommandClient::list_satellites() {
+Result<std::vector<std::string>> CommandClient::list_satellites(const std::optional<std::string>& domain) {
   ASSIGN_OR_RETURN(const Targets targets, fetch_targets());
   std::vector<std::string> names;
-  names.reserve(targets.satellites.size());
-  for (const auto& [name, target] : targets.satellites) names.push_back(name);
-  return names;
+  if (domain) {
+    ASSIGN_OR_RETURN(const Json response, http_.send_get("/v1/fleet/nodes").and_then(parse_json_object));
+    for (const Json& node : response.at("nodes")) {
+      if (node.at("domain") == *domain && targets.satellites.contains(node.at("name")))
+        names.push_back(node.at("name"));
+    }
+  } else {
+    for (const auto& [name, target] : targets.satellites) names.push_back(name);
+  }
+  if (!names.empty()) return names;
+  return make_error(ErrorCode::NotFound, "the ground node has not heard from any satellite{}",
+                    domain ? fmt::format(" of the domain {:?}", *domain) : "");
 }
 
 Result<CommandClient::Targets> CommandClient::fetch_targets() {

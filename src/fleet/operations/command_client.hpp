@@ -28,8 +28,9 @@ class CommandClient {
   /// Gives the file to the ground node, and returns the action that uploads it.
   Result<commands::UploadFile> stage_upload(const std::filesystem::path& path, const std::string& name);
 
-  /// Returns the names of the satellites that any ground node has heard from.
-  Result<std::vector<std::string>> list_satellites();
+  /// Returns the names of the satellites that any ground node has heard from, or those of them whose last report has
+  /// `domain`. Fails if there is none.
+  Result<std::vector<std::string>> list_satellites(const std::optional<std::string>& domain = std::nullopt);
   [[nodiscard]] HttpClient& get_http_client() { return http_; }
 
  private:

@@ -29,7 +29,7 @@ bool needs_log_check(const CommandRecord& record) {
 }
 
 bool uses_spool(const commands::Command& command) {
-  return command.has_change_transfer() || command.has_change_product() || command.has_send_file() ||
+  return command.has_change_transfer() || command.has_change_product() || find_send_request(command) != nullptr ||
          command.has_recover_spool();
 }
 
@@ -122,8 +122,7 @@ void CommandQueue::drop_unordered_commands(const std::set<std::uint64_t>& ids) {
   for (const std::uint64_t id : ids) {
     const CommandRecord* record = table_.find_record(id);
     if (record == nullptr || record->logged_rank || is_final(record->state) || !needs_log_check(*record)) continue;
-    const commands::Command& body = record->command.body;
-    destinations_.at(body.node_name()).transmissions.erase({body.sequence(), record->arrival_index});
+    destinations_.at(record->command.body.node_name()).transmissions.erase(record->get_order_key());
     table_.erase_record(id);
   }
 }
@@ -159,7 +158,7 @@ Result<> CommandQueue::check_new_record(const CommandRecord& record, std::size_t
 void CommandQueue::handle_record_change(const CommandRecord& record) {
   const commands::Command& body = record.command.body;
   Destination& destination = destinations_[body.node_name()];
-  const OrderKey key(body.sequence(), record.arrival_index);
+  const OrderKey key = record.get_order_key();
   const bool is_failed_deletion = is_deletion(body) && record.state == CommandState::Failed;
   if (is_recovery_copy(body) || (is_failed_deletion && !destination.recovery_ids.empty()))
     destination.recovery_ids[key] = record.command.id;
@@ -189,6 +188,41 @@ void CommandQueue::withdraw_command(std::uint64_t id, CommandTable::Callback cal
       return finish(make_error(ErrorCode::Conflict, "a cancellation cannot be withdrawn"));
     finish_command(*record, CommandState::Withdrawn, now);
     table_.synchronize_log(finish);
+  });
+}
+
+void CommandQueue::stop_command(std::uint64_t id, TimePoint now) {
+  const CommandRecord* const pending = table_.find_record(id);
+  if (pending == nullptr || is_final(pending->state)) return;
+  CommandRecord record = *pending;
+  record.stage = RolloutStage::Stopped;
+  finish_command(std::move(record), CommandState::Withdrawn, now);
+}
+
+void CommandQueue::stop_rollout(std::uint64_t id, CommandTable::Callback callback, TimePoint now) {
+  for (const Rollout& rollout : list_rollouts(table_.get_records())) {
+    if (rollout.id != id) continue;
+    for (const CommandRecord& record : rollout.commands) stop_command(record.command.id, now);
+  }
+  table_.synchronize_log(std::move(callback));
+}
+
+void CommandQueue::advance_rollouts(FleetSnapshot snapshot) {
+  if (std::ranges::none_of(table_.get_records(), [](const auto& entry) { return entry.second.is_held(); })) return;
+  table_.synchronize_log([this, fleet = std::move(snapshot)](const Result<>& is_current) {
+    if (!is_current) return;
+    const std::vector<Rollout> rollouts = list_rollouts(table_.get_records());
+    for (const auto& [id, stage] : select_releases(table_.get_records(), rollouts, fleet)) {
+      CommandRecord record = *table_.find_record(id);
+      record.stage = stage;
+      table_.merge_record(std::move(record));
+    }
+    for (const Rollout& rollout : rollouts) {
+      if (rollout.get_stop_reason().empty()) continue;
+      for (const CommandRecord& record : rollout.commands) {
+        if (record.is_held()) stop_command(record.command.id, fleet.time);
+      }
+    }
   });
 }
 
@@ -230,10 +264,7 @@ std::vector<CommandRecord> CommandQueue::list_commands(const std::optional<std::
   std::ranges::sort(matches, std::greater(), &CommandRecord::arrival_index);
   std::vector<CommandRecord> records;
   records.reserve(matches.size());
-  for (const CommandRecord* record : matches) {
-    records.push_back({record->command, "", record->state, record->outcome, "", record->finished_time,
-                       record->ledger_state, record->arrival_index, record->uploaded_bytes, record->logged_rank});
-  }
+  for (const CommandRecord* record : matches) records.push_back(record->copy_status());
   return records;
 }
 
@@ -414,7 +445,7 @@ void CommandQueue::fetch_contents(std::uint64_t id, const OperationsMessage& req
 
 CommandQueue::Transmission* CommandQueue::find_transmission(const CommandRecord& record) {
   auto& transmissions = destinations_.at(record.command.body.node_name()).transmissions;
-  const auto entry = transmissions.find({record.command.body.sequence(), record.arrival_index});
+  const auto entry = transmissions.find(record.get_order_key());
   return entry == transmissions.end() ? nullptr : &entry->second;
 }
 
@@ -513,6 +544,7 @@ bool CommandQueue::serve_destination(const std::string& node_name, TimePoint now
   bool needs_route = false;
   bool has_stalled_cancellation = false;
   bool has_waiting_command = false;
+  bool has_held_command = false;
   std::vector<CommandResource> running_resources;
   for (auto& [key, transmission] : destination.transmissions) {
     if (held_ids.contains(transmission.id)) continue;
@@ -526,7 +558,10 @@ bool CommandQueue::serve_destination(const std::string& node_name, TimePoint now
     // catalog.
     const bool is_independent =
         body.has_fetch_logs() || is_spool_adoption(body) || (resource == 0 && !table_.get_log_status());
-    const bool is_blocked = has_waiting_command || (has_stalled_cancellation && uses_spool(body)) ||
+    // A rollout can take days, which must not delay the commands for transfers.
+    has_held_command |= record.is_held();
+    const bool is_blocked = has_waiting_command || (has_held_command && !uses_spool(body)) ||
+                            (has_stalled_cancellation && uses_spool(body)) ||
                             std::ranges::any_of(running_resources, std::bind_front(have_common_state, resource));
     if (is_blocked && !is_independent) continue;
     if (record.state == CommandState::Running) running_resources.push_back(resource);

@@ -3,6 +3,7 @@
 
 #include "fleet/operations/cancellation_recorder.hpp"
 #include "fleet/operations/checked_clock.hpp"
+#include "fleet/operations/rollout.hpp"
 
 namespace crossflow {
 
@@ -23,6 +24,10 @@ class CommandQueue final : public OperationsEndpoint {
   /// Once `callback` has succeeded, no ground node starts to send the command. A copy that is already on its way can
   /// still run, and its outcome is then recorded.
   void withdraw_command(std::uint64_t id, CommandTable::Callback callback, TimePoint now);
+  /// Withdraws every unfinished command of the rollout `id`, as withdraw_command() does.
+  void stop_rollout(std::uint64_t id, CommandTable::Callback callback, TimePoint now);
+  /// Reads the log, and then releases or withdraws held commands. Call it periodically.
+  void advance_rollouts(FleetSnapshot snapshot);
   [[nodiscard]] Result<CommandRecord> get_command(std::uint64_t id) const;
   /// Like get_command(), but reads the log if the command is unknown. NotFound implies that this read has succeeded.
   void fetch_command(std::uint64_t id, std::function<void(Result<CommandRecord>)> callback);
@@ -95,6 +100,7 @@ class CommandQueue final : public OperationsEndpoint {
   void drop_unordered_commands(const std::set<std::uint64_t>& ids);
   void handle_record_change(const CommandRecord& record);
   void finish_command(CommandRecord record, CommandState state, TimePoint now);
+  void stop_command(std::uint64_t id, TimePoint now);
   void fail_command(CommandRecord record, const Error& error, TimePoint now);
 
   void update_route(const OperationsMessage& message, TimePoint now);

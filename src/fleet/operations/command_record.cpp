@@ -12,7 +12,19 @@ std::string_view to_string(CommandState state) {
 int CommandRecord::get_rank() const {
   constexpr int kStateCount = static_cast<int>(CommandState::Withdrawn) + 1;
   if (state == CommandState::Succeeded) return 2 * kStateCount;
-  return is_final(state) ? static_cast<int>(state) + (reply.empty() ? 0 : kStateCount) : 0;
+  return is_final(state) ? static_cast<int>(state) + (reply.empty() ? 0 : kStateCount) : static_cast<int>(stage);
+}
+
+CommandRecord CommandRecord::copy_status() const {
+  return {.command = command,
+          .state = state,
+          .outcome = outcome,
+          .finished_time = finished_time,
+          .ledger_state = ledger_state,
+          .arrival_index = arrival_index,
+          .uploaded_bytes = uploaded_bytes,
+          .logged_rank = logged_rank,
+          .stage = stage};
 }
 
 WallTime CommandRecord::get_issue_time() const {
@@ -31,6 +43,10 @@ Result<std::vector<CommandRecord>> verify_commands(const SignatureVerifier& veri
       return make_error(ErrorCode::InvalidArgument, "the command has {} bytes, expected at most {}", document.size(),
                         kMaxCommandBytes - kMaxPermitBytes);
     }
+    if (command.body.has_rollout() &&
+        (command.body.rollout().max_active_count() == 0 || get_resource(command.body) == 0))
+      return make_error(ErrorCode::InvalidArgument,
+                        "a rollout needs a max_active_count, and an action that overwrites state");
     const bool needs_ledger = is_cancellation(command.body);
     if (needs_ledger) RETURN_IF_ERROR(validate_file_key(get_changed_key(command.body)));
     records.push_back({.command = std::move(command),
@@ -51,6 +67,7 @@ operations::StoredCommand encode_record(const CommandRecord& record) {
   stored.set_reply(record.reply);
   stored.set_finished_time_s(static_cast<std::uint32_t>(record.finished_time.time_since_epoch() / 1s));
   stored.set_ledger_state(static_cast<std::uint32_t>(record.ledger_state));
+  stored.set_stage(static_cast<std::uint32_t>(record.stage));
   if (!is_final(record.state)) *stored.mutable_acceptance() = record.acceptance;
   stored.mutable_blocking_ids()->Add(record.blocking_ids.begin(), record.blocking_ids.end());
   return stored;
@@ -58,6 +75,7 @@ operations::StoredCommand encode_record(const CommandRecord& record) {
 
 Result<CommandRecord> decode_record(const SignatureVerifier& verifier, const operations::StoredCommand& stored) {
   if (stored.id() == 0 || stored.state() > static_cast<std::uint32_t>(CommandState::Withdrawn) ||
+      stored.stage() > static_cast<std::uint32_t>(RolloutStage::Stopped) ||
       stored.ledger_state() > static_cast<std::uint32_t>(LedgerState::Released))
     return make_error(ErrorCode::Corrupt, "the record has no ID or an unknown state");
   CommandRecord record{.command = {.id = stored.id(), .signer = {.name = stored.signer_name()}},
@@ -68,7 +86,8 @@ Result<CommandRecord> decode_record(const SignatureVerifier& verifier, const ope
                        .ledger_state = static_cast<LedgerState>(stored.ledger_state()),
                        .arrival_index = stored.arrival_index(),
                        .acceptance = stored.acceptance(),
-                       .blocking_ids = {stored.blocking_ids().begin(), stored.blocking_ids().end()}};
+                       .blocking_ids = {stored.blocking_ids().begin(), stored.blocking_ids().end()},
+                       .stage = static_cast<RolloutStage>(stored.stage())};
   ASSIGN_OR_RETURN(record.command.body, parse_protobuf<commands::Command>(as_byte_view(stored.command())));
   ASSIGN_OR_RETURN(record.outcome, parse_protobuf<commands::Outcome>(as_byte_view(stored.outcome())));
   if (is_final(record.state)) return record;

@@ -16,6 +16,9 @@ constexpr bool is_final(CommandState state) { return state >= CommandState::Succ
 /// The ledger's decision on the file or product that a cancellation names. The values are stored.
 enum class LedgerState : std::uint8_t { Unneeded, Undecided, Cancelled, Released };
 
+/// How far a command of a rollout has come. It only rises. The values are stored.
+enum class RolloutStage : std::uint8_t { Held, Released, Canary, Stopped };
+
 struct CommandRecord {
   VerifiedCommand command;
   std::string document;  ///< Empty once the state is final.
@@ -32,6 +35,17 @@ struct CommandRecord {
   std::vector<std::uint64_t> blocking_ids;  ///< The copy commands for which check_deletion() has refused this one.
   bool has_requested_chunk = false;         ///< Not stored. A satellite does that only once its journal has the upload.
   OptionalTime arrival_time;                ///< Not stored. When this process first checked the expiry.
+  RolloutStage stage = RolloutStage::Held;  ///< Only for a command of a rollout.
+
+  [[nodiscard]] bool is_held() const {
+    return command.body.has_rollout() && stage == RolloutStage::Held && !is_final(state);
+  }
+  /// Orders the commands of one satellite.
+  [[nodiscard]] std::pair<std::uint64_t, std::uint64_t> get_order_key() const {
+    return {command.body.sequence(), arrival_index};
+  }
+  /// Omits `document`, `reply` and what else a listing does not show.
+  [[nodiscard]] CommandRecord copy_status() const;
 
   /// The satellite's answer or an expiry does not end the need, but the revocation of the signer does.
   [[nodiscard]] bool needs_ledger_record() const {
@@ -42,8 +56,9 @@ struct CommandRecord {
   [[nodiscard]] WallTime get_issue_time() const;
   [[nodiscard]] bool is_confirmed() const { return logged_rank && ledger_state != LedgerState::Undecided; }
 
-  /// Of two versions of a record, every ground node keeps the one with the higher rank. It is 0 until the state is
-  /// final.
+  /// Of two versions of a record, every ground node keeps the one with the higher rank. It is below kMinFinalRank
+  /// until the state is final.
+  static constexpr int kMinFinalRank = static_cast<int>(CommandState::Failed);
   [[nodiscard]] int get_rank() const;
 };
 

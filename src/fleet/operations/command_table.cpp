@@ -35,7 +35,10 @@ Result<> restore_withdrawals(std::vector<CommandRecord>& records, RecordStore& s
   for (CommandRecord& record : records) {
     if (final_ids.contains(record.command.id)) continue;
     ASSIGN_OR_RETURN(const bool is_withdrawn, store.has_event(get_event_name(kWithdrawalEvent, record.command.id)));
-    if (!is_withdrawn) continue;
+    const std::string stop_event = get_event_name(kWithdrawalEvent, record.command.body.nonce());
+    ASSIGN_OR_RETURN(const bool is_stopped, record.command.body.has_rollout() ? store.has_event(stop_event) : false);
+    if (!is_withdrawn && !is_stopped) continue;
+    if (is_stopped) record.stage = RolloutStage::Stopped;
     record.state = CommandState::Withdrawn;
     record.document.clear();
   }
@@ -97,6 +100,8 @@ void CommandTable::merge_record(CommandRecord record) {
   record.arrival_index = is_new ? next_arrival_index_++ : kept.arrival_index;
   record.logged_rank = kept.logged_rank = std::max(kept.logged_rank, record.logged_rank);
   record.ledger_state = kept.ledger_state = std::max(kept.ledger_state, record.ledger_state);
+  const bool was_held = kept.is_held();
+  record.stage = kept.stage = std::max(kept.stage, record.stage);
   const CommandState highest_state = std::max(kept.state, record.state);
   if (is_new || record.get_rank() > kept.get_rank()) kept = std::move(record);
   // Another ground node may have received the failure before it learned of the withdrawal or expiry that caused it.
@@ -108,7 +113,7 @@ void CommandTable::merge_record(CommandRecord record) {
   target.set_name(kept.command.body.node_name());
   target.set_sequence(std::max(target.sequence(), kept.command.body.sequence()));
   if (was_final) return;
-  if (is_new || is_final(kept.state)) listener_(kept);
+  if (is_new || is_final(kept.state) || was_held != kept.is_held()) listener_(kept);
   if (is_final(kept.state)) retire_record(kept);
 }
 
@@ -298,7 +303,7 @@ void CommandTable::submit_upload_work(std::function<Result<>()> work,
 void CommandTable::remove_contents(std::set<std::string> names) {
   if (names.empty()) return;
   for (const auto& [id, record] : records_) {
-    if (record.logged_rank > 0 || !record.command.body.has_upload_file()) continue;
+    if (record.logged_rank >= CommandRecord::kMinFinalRank || !record.command.body.has_upload_file()) continue;
     for (const std::string& name : get_contents_names(record.command.body)) names.erase(name);
   }
   // The next collection repeats a removal that fails.

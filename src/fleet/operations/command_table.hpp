@@ -14,7 +14,7 @@ namespace crossflow {
 class CommandTable {
  public:
   using Callback = std::function<void(Result<>)>;
-  /// Runs when a command is added, and when it becomes final.
+  /// Runs when a command is added, when its rollout releases it, and when it becomes final.
   using Listener = std::function<void(const CommandRecord&)>;
 
   /// Blocks while it loads the commands that an earlier release kept in the state directory.

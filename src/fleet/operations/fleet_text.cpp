@@ -97,6 +97,14 @@ std::string format_node_table(const Json& nodes) {
   return format_text_table(rows) + format_encryption(nodes) + format_faults(nodes);
 }
 
+std::string format_counts(const Json& rollout) {
+  std::vector<std::string> parts;
+  for (const auto& [name, count] : rollout.at("counts").items()) {
+    if (count != 0) parts.push_back(count.dump() + ' ' + name);
+  }
+  return fmt::to_string(fmt::join(parts, ", "));
+}
+
 std::string format_links(const Json& links) {
   TextRows rows{{"PORT", "PEER", "STATE", "CAPACITY", "SENDING", "LOSS", "ROUND_TRIP"}};
   for (const Json& link : links) {
@@ -170,11 +178,38 @@ std::string format_fleet_transfers(const Json& response) {
 std::string format_commands(const Json& response) {
   TextRows rows{{"ID", "NODE", "STATE", "UPLOADED", "ISSUED", "SIGNER", "COMMAND"}};
   for (const Json& command : response.at("commands")) {
-    rows.push_back({get_cell(command, "id"), get_cell(command, "node"), get_cell(command, "state"),
+    rows.push_back({get_cell(command, "id"), get_cell(command, "node"),
+                    command.value("is_held", false) ? "held" : get_cell(command, "state"),
                     get_percent_cell(command, "uploaded_bytes", "size_bytes"), get_cell(command, "issue_time"),
                     get_cell(command, "signer"), get_cell(command, "description")});
   }
   return format_text_table(rows);
+}
+
+std::string format_rollouts(const Json& response) {
+  TextRows rows{{"ID", "STATE", "SATELLITES", "ISSUED", "SIGNER", "COMMAND"}};
+  for (const Json& rollout : response.at("rollouts")) {
+    rows.push_back({get_cell(rollout, "id"), get_cell(rollout, "state"), format_counts(rollout),
+                    get_cell(rollout, "issue_time"), get_cell(rollout, "signer"), get_cell(rollout, "description")});
+  }
+  return format_text_table(rows);
+}
+
+std::string format_rollout_progress(const Json& rollout) {
+  return fmt::format("rollout {} {}: {}\n", get_cell(rollout, "id"), get_cell(rollout, "state"),
+                     format_counts(rollout));
+}
+
+std::string format_rollout(const Json& rollout) {
+  std::string text;
+  for (const Json& command : rollout.at("commands")) {
+    const bool is_active = command.at("finished_time").is_null() && !command.at("is_held");
+    if (!is_active && command.at("state") != "failed") continue;
+    text += fmt::format("{}{}: {}\n", get_cell(command, "node"), command.at("is_canary") ? " (canary)" : "",
+                        is_active ? "command " + get_cell(command, "id") + " is active"
+                                  : mask_control_characters(command.at("error").at("message")));
+  }
+  return text + format_rollout_progress(rollout);
 }
 
 std::string format_command_result(const Json& status) {

@@ -219,6 +219,9 @@ void add_command(JsonWriter& json, const CommandRecord& record) {
   json.add_text("signer", record.command.signer.name);
   json.add_text("state", to_string(record.state));
   json.add_bool("is_confirmed", record.is_confirmed());
+  json.add_text_or_null("rollout_id", body.has_rollout() ? format_short_hash(body.nonce()) : "");
+  json.add_bool("is_held", record.is_held());
+  json.add_bool("is_canary", record.stage == RolloutStage::Canary);
   json.add_text_or_null("ledger_outcome", record.ledger_state <= LedgerState::Undecided  ? ""
                                           : record.ledger_state == LedgerState::Released ? "released"
                                                                                          : "cancelled");
@@ -237,6 +240,26 @@ void add_command(JsonWriter& json, const CommandRecord& record) {
   json.add_number_if(body.has_upload_file(), "size_bytes", body.upload_file().size());
   json.add_number_if(body.has_upload_file(), "uploaded_bytes",
                      has_succeeded ? body.upload_file().size() : record.uploaded_bytes);
+}
+
+void add_rollout(JsonWriter& json, const Rollout& rollout) {
+  const VerifiedCommand& command = rollout.commands.front().command;
+  json.add_text("id", format_short_hash(rollout.id));
+  json.add_text("description", describe_command(command.body));
+  json.add_text("signer", command.signer.name);
+  json.add_text("issue_time", format_unix_time(command.body.issue_time_ms()));
+  json.add_text("state", rollout.get_state());
+  json.add_text_or_null("stop_reason", rollout.get_stop_reason());
+  json.add_number("canaries", rollout.get_limits().canary_count());
+  json.add_number("max_active", rollout.get_limits().max_active_count());
+  json.add_number("max_failures", rollout.get_limits().max_failure_count());
+  json.add_object("counts", [&] {
+    json.add_number("held", std::ranges::count_if(rollout.commands, &CommandRecord::is_held));
+    json.add_number("active", rollout.count_active_commands());
+    for (const CommandState state :
+         {CommandState::Succeeded, CommandState::Failed, CommandState::Expired, CommandState::Withdrawn})
+      json.add_number(to_string(state), rollout.count_commands(state));
+  });
 }
 
 }  // namespace
@@ -322,6 +345,18 @@ std::string encode_command(const CommandRecord& record) {
     add_command(json, record);
     json.add_text_or_null("signed_reply", to_hex(as_byte_view(record.reply)));
   });
+}
+
+std::string encode_rollout(const Rollout& rollout) {
+  return encode_object([&](JsonWriter& json) {
+    add_rollout(json, rollout);
+    json.add_objects("commands", rollout.commands, std::bind_front(add_command, std::ref(json)));
+  });
+}
+
+std::string encode_rollouts(std::span<const Rollout> rollouts) {
+  return encode_object(
+      [&](JsonWriter& json) { json.add_objects("rollouts", rollouts, std::bind_front(add_rollout, std::ref(json))); });
 }
 
 std::string encode_commands(std::span<const CommandRecord> records) {

@@ -1,8 +1,7 @@
 // The JSON bodies of a ground node's fleet API (docs/openapi.yaml). Each encoding is one line with its newline.
 #pragma once
 
-#include "fleet/operations/command_record.hpp"
-#include "fleet/operations/fleet_table.hpp"
+#include "fleet/operations/rollout.hpp"
 
 namespace crossflow {
 
@@ -22,5 +21,8 @@ std::string encode_fleet_tenants(const FleetSnapshot& snapshot);
 std::string encode_fleet_transfers(const FleetSnapshot& snapshot, const FleetTransferFilter& filter);
 std::string encode_command(const CommandRecord& record);
 std::string encode_commands(std::span<const CommandRecord> records);
+/// Includes its commands.
+std::string encode_rollout(const Rollout& rollout);
+std::string encode_rollouts(std::span<const Rollout> rollouts);
 
 }  // namespace crossflow

@@ -327,14 +327,47 @@ struct GroundOperations::State {
     return make_json_response(encode_command(record));
   }
 
+  Result<> record_withdrawal(std::uint64_t id) {
+    return store_caller.run_call(make_history_call(kWithdrawalEvent, id)).map_error([](const Error& error) {
+      return Error{ErrorCode::Unavailable, "the withdrawal is not confirmed: " + error.message};
+    });
+  }
+
   Result<HttpResponse> withdraw_command(const HttpRequest& request) {
     ASSIGN_OR_RETURN(const std::uint64_t id, parse_command_id(request));
     std::ignore = synchronize_log();
     RETURN_IF_ERROR(
         tasks.await_callback<void>([&](auto finish, TimePoint now) { queue.withdraw_command(id, finish, now); }));
-    if (const Result<> recorded = store_caller.run_call(make_history_call(kWithdrawalEvent, id)); !recorded)
-      return make_error(ErrorCode::Unavailable, "the withdrawal is not confirmed: {}", recorded.error().message);
+    RETURN_IF_ERROR(record_withdrawal(id));
     return get_record(id).map(encode_command).map(make_json_response);
+  }
+
+  Result<std::vector<Rollout>> fetch_rollouts() {
+    std::ignore = synchronize_log();
+    return tasks.await_result<std::vector<Rollout>>(
+        [&](TimePoint /*now*/) { return list_rollouts(queue.get_table().get_records()); });
+  }
+
+  Result<HttpResponse> get_rollouts(const HttpRequest& /*request*/) {
+    return fetch_rollouts().map(encode_rollouts).map(make_json_response);
+  }
+
+  Result<HttpResponse> get_rollout(const HttpRequest& request) {
+    ASSIGN_OR_RETURN(const std::uint64_t id, parse_command_id(request));
+    ASSIGN_OR_RETURN(const std::vector<Rollout> rollouts, fetch_rollouts());
+    const auto rollout = std::ranges::find(rollouts, id, &Rollout::id);
+    if (rollout != rollouts.end()) return make_json_response(encode_rollout(*rollout));
+    RETURN_IF_ERROR(synchronize_log());
+    return make_error(ErrorCode::NotFound, "the ground has no rollout {:016x}", id);
+  }
+
+  Result<HttpResponse> stop_rollout(const HttpRequest& request) {
+    ASSIGN_OR_RETURN(const std::uint64_t id, parse_command_id(request));
+    RETURN_IF_ERROR(get_rollout(request));
+    RETURN_IF_ERROR(
+        tasks.await_callback<void>([&](auto finish, TimePoint now) { queue.stop_rollout(id, finish, now); }));
+    RETURN_IF_ERROR(record_withdrawal(id));
+    return get_rollout(request);
   }
 
   Result<HttpResponse> add_upload_contents(const HttpRequest& request) {
@@ -371,6 +404,9 @@ void GroundOperations::add_routes(HttpRouter& router) {
   add_route("GET", "/v1/fleet/commands", {"node", "limit"}, &State::list_commands);
   add_route("GET", "/v1/fleet/commands/{id}", {"timeout_s"}, &State::get_command);
   add_route("POST", "/v1/fleet/commands/{id}/withdraw", {}, &State::withdraw_command);
+  add_route("GET", "/v1/fleet/rollouts", {}, &State::get_rollouts);
+  add_route("GET", "/v1/fleet/rollouts/{id}", {}, &State::get_rollout);
+  add_route("POST", "/v1/fleet/rollouts/{id}/stop", {}, &State::stop_rollout);
   add_route("POST", "/v1/fleet/policy-log", {}, &State::log_policy_change);
   add_route("POST", "/v1/fleet/uploads", {}, &State::add_upload_contents);
   for (HttpRoute& route : make_release_routes(state_->ground_records.get_catalog())) router.add_route(std::move(route));
@@ -390,6 +426,7 @@ void GroundOperations::refresh_state() {
   state_->wall_clock = read_wall_clock();
   const FleetSnapshot snapshot = state_->table.get_snapshot(TimePoint::clock::now());
   state_->queue.update_targets(snapshot);
+  state_->queue.advance_rollouts(snapshot);
   state_->record_late_confirmation();
   state_->policy_publisher.poll(snapshot.time);
   state_->telemetry_backup.poll(snapshot, state_->wall_clock);

@@ -10,6 +10,7 @@
 #include "satellite/service/change_actions.hpp"
 #include "satellite/service/send_action.hpp"
 #include "satellite/service/transfer_service.hpp"
+#include "satellite/service/upload_actions.hpp"
 #include "satellite/watch/directory_watcher.hpp"
 
 namespace crossflow {
@@ -183,6 +184,7 @@ std::optional<Result<std::string>> run_command_action(const CommandResources& re
     case Command::kChangeTransfer:
       return defer_if_unavailable(run_transfer_change(resources, attempt));
     case Command::kSendFile:
+    case Command::kSendAnnotatedFile:
       return defer_if_unavailable(run_send_action(resources, attempt));
     case Command::kChangeProduct:
       return defer_if_unavailable(run_product_change(resources, attempt));
@@ -200,6 +202,11 @@ std::optional<Result<std::string>> run_command_action(const CommandResources& re
     }
     case Command::kChangeSettings:
       return advance_change(resources.change_supervisor, attempt);
+    case Command::kListUploads:
+    case Command::kRemoveUpload:
+      return manage_uploads(resources, attempt);
+    case Command::kActivateSoftware:
+      return advance_activation(resources, attempt);
     default:
       return make_error(ErrorCode::UnsupportedFormat, "the satellite's version does not have this command");
   }

@@ -3,6 +3,7 @@
 
 #include <list>
 
+#include "daemon/configuration/configuration.hpp"
 #include "fleet/commands/command_runner.hpp"
 #include "satellite/service/configured_directory.hpp"
 
@@ -14,7 +15,6 @@ class Spool;
 class TaskQueue;
 class TransferService;
 class ChangeSupervisor;
-struct NodeConfiguration;
 
 struct CommandResources {
   const NodeConfiguration& configuration;
@@ -25,6 +25,12 @@ struct CommandResources {
   std::list<DirectoryWatcher>& watchers;
   std::vector<std::shared_ptr<ConfiguredDirectory>> send_directories;
   Spool& spool;
+  /// Null unless it is configured.
+  std::shared_ptr<ConfiguredDirectory> upload_directory =
+      configuration.operations.upload_directory
+          ? std::make_shared<ConfiguredDirectory>(*configuration.operations.upload_directory)
+          : nullptr;
+  TimePoint start_time = TimePoint::clock::now();
 };
 
 /// Blocks. Returns the argument for a CommandCallback. Repeating an interrupted action adds no second effect.

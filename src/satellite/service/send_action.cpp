@@ -41,7 +41,9 @@ Result<FileReader> open_sendable_file(const CommandResources& resources, const s
 }
 
 Result<std::string> send_file(const CommandResources& resources, const std::string& path, SubmitRequest submission) {
-  ASSIGN_OR_RETURN(FileReader file, open_sendable_file(resources, path, submission.name));
+  std::string name;
+  ASSIGN_OR_RETURN(FileReader file, open_sendable_file(resources, path, name));
+  if (submission.name.empty()) submission.name = name;
   submission.size = file.get_version()->size;
   RETURN_IF_ERROR(resources.transfers.match_failed_transfer(submission));
   GuardedFile guarded_file(file, [] { return WriterState::Unknown; });
@@ -94,7 +96,7 @@ std::set<std::string> load_member_ids(const std::string& listing_path, std::uint
 /// Starts a product only if all of its files can be opened, and then sends as many as it can.
 Result<std::string> send_directory(const CommandResources& resources, const CommandAttempt& attempt,
                                    SubmitRequest submission) {
-  const std::string& directory = attempt.command.body.send_file().path();
+  const std::string& directory = find_send_request(attempt.command.body)->path();
   const std::string product_id = *submission.file_id;
   RETURN_IF_ERROR(find_allowed_name(resources, resolve_links(directory)));
   ASSIGN_OR_RETURN(std::set<std::string> paths, list_product_files(directory));
@@ -108,7 +110,8 @@ Result<std::string> send_directory(const CommandResources& resources, const Comm
   for (const TransferReport& member : members) sent_ids.insert(member.status.key.file_id);
   if (members.empty()) {
     for (const std::string& path : paths) {
-      if (const auto file = open_sendable_file(resources, path, submission.name); !file)
+      std::string name;
+      if (const auto file = open_sendable_file(resources, path, name); !file)
         return make_error(file.error().code, "nothing was sent, because of {:?}: {}", path, file.error().message);
     }
     // A full state volume must not prevent the command.
@@ -121,7 +124,8 @@ Result<std::string> send_directory(const CommandResources& resources, const Comm
     // A resent copy replaces a member, so it does not count.
     std::erase_if(sent_ids, [&](const std::string& id) { return !member_ids.contains(id); });
   }
-  submission.metadata = {{kProductIdKey, product_id}, {kProductFileCountKey, std::to_string(file_count)}};
+  submission.metadata[kProductIdKey] = product_id;
+  submission.metadata[kProductFileCountKey] = std::to_string(file_count);
   std::vector<std::string> added_paths;
   Result<> first_failure;
   for (const std::string& path : paths) {
@@ -154,13 +158,18 @@ Result<std::string> send_directory(const CommandResources& resources, const Comm
 
 Result<std::string> run_send_action(const CommandResources& resources, const CommandAttempt& attempt) {
   const VerifiedCommand& command = attempt.command;
-  const commands::SendFile& request = command.body.send_file();
+  const commands::SendFile& request = *find_send_request(command.body);
   if (!request.path().starts_with('/')) return make_error(ErrorCode::InvalidArgument, "the path must be absolute");
   const std::string id = request.file_id().empty() ? format_short_hash(command.id) : request.file_id();
-  SubmitRequest submission{.tenant = request.tenant(), .file_id = id};
+  SubmitRequest submission{.tenant = request.tenant(), .file_id = id, .name = request.name()};
   ASSIGN_OR_RETURN(submission.priority, parse_priority(request.priority()));
+  for (const auto& entry : request.metadata()) submission.metadata[entry.key()] = entry.value();
   if (std::error_code error; !std::filesystem::is_directory(request.path(), error))
     return send_file(resources, request.path(), submission);
+  if (!submission.name.empty() || submission.metadata.contains(kReplacedIdKey) ||
+      submission.metadata.contains(kProductIdKey))
+    return make_error(ErrorCode::InvalidArgument, "{} is a directory, which is a new product; name one file",
+                      request.path());
   return send_directory(resources, attempt, std::move(submission));
 }
 

@@ -1,7 +1,5 @@
 #include "satellite/service/transfer_routes.hpp"
 
-#include <charconv>
-
 #include "api/common/api_json.hpp"
 #include "api/common/protected_files.hpp"
 #include "daemon/http/request_parameters.hpp"
@@ -22,26 +20,6 @@ Result<HttpResponse> make_response(const Result<Value>& result) {
 }
 
 TransferKey get_key(const HttpRequest& request) { return {request.path_arguments[0], request.path_arguments[1]}; }
-
-/// The delivery would not count a file with other values as a member, so its product would never complete.
-Result<> validate_product_metadata(const FileMetadata& metadata) {
-  if (!metadata.contains(kProductIdKey) && !metadata.contains(kProductFileCountKey)) return {};
-  if (!metadata.contains(kProductIdKey) || !metadata.contains(kProductFileCountKey)) {
-    return make_error(ErrorCode::InvalidArgument, "a product needs both the metadata {} and {}", kProductIdKey,
-                      kProductFileCountKey);
-  }
-  if (const Result<> result = validate_file_id(metadata.at(kProductIdKey)); !result) {
-    return make_error(ErrorCode::InvalidArgument, "the metadata {} must follow the rules of a file ID: {}",
-                      kProductIdKey, result.error().message);
-  }
-  const std::string& text = metadata.at(kProductFileCountKey);
-  std::uint64_t file_count = 0;
-  if (std::from_chars(text.data(), text.data() + text.size(), file_count).ptr == text.data() + text.size() &&
-      file_count > 0)
-    return {};
-  return make_error(ErrorCode::InvalidArgument, "the metadata {} is \"{}\"; expected a positive integer",
-                    kProductFileCountKey, text);
-}
 
 Result<HttpResponse> submit_file(TransferService& service, ProtectedFiles& protected_files,
                                  const HttpRequest& request) {
@@ -67,7 +45,6 @@ Result<HttpResponse> submit_file(TransferService& service, ProtectedFiles& prote
     if (name.starts_with(kMetadataParameterPrefix))
       submission.metadata[name.substr(kMetadataParameterPrefix.size())] = value;
   }
-  RETURN_IF_ERROR(validate_product_metadata(submission.metadata));
   const std::optional<std::string> mode = request.find_parameter("descriptor");
   ASSIGN_OR_RETURN(const SubmitResponse accepted,
                    mode ? submit_attached_file(service, protected_files, request, submission, *mode)

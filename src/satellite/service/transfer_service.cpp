@@ -2,6 +2,8 @@
 
 #include <fcntl.h>
 
+#include <charconv>
+
 #include "api/common/file_reader.hpp"
 #include "base/crypto/secure_random.hpp"
 #include "daemon/runtime/log.hpp"
@@ -59,6 +61,26 @@ class SpooledContentReader final : public ContentReader {
   Sha256 hash_;
 };
 
+/// The delivery would not count a file with other values as a member, so its product would never complete.
+Result<> validate_product_metadata(const FileMetadata& metadata) {
+  if (!metadata.contains(kProductIdKey) && !metadata.contains(kProductFileCountKey)) return {};
+  if (!metadata.contains(kProductIdKey) || !metadata.contains(kProductFileCountKey)) {
+    return make_error(ErrorCode::InvalidArgument, "a product needs both the metadata {} and {}", kProductIdKey,
+                      kProductFileCountKey);
+  }
+  if (const Result<> result = validate_file_id(metadata.at(kProductIdKey)); !result) {
+    return make_error(ErrorCode::InvalidArgument, "the metadata {} must follow the rules of a file ID: {}",
+                      kProductIdKey, result.error().message);
+  }
+  const std::string& text = metadata.at(kProductFileCountKey);
+  std::uint64_t file_count = 0;
+  if (std::from_chars(text.data(), text.data() + text.size(), file_count).ptr == text.data() + text.size() &&
+      file_count > 0)
+    return {};
+  return make_error(ErrorCode::InvalidArgument, "the metadata {} is \"{}\"; expected a positive integer",
+                    kProductFileCountKey, text);
+}
+
 /// If the replaced member is itself a replacement, and is never released, only the name shows the ground which member
 /// both stand for. A repetition is exempt, because an earlier version can have accepted it.
 Result<> check_replacement_name(Spool& spool, const SubmitRequest& request) {
@@ -106,6 +128,7 @@ Result<AcceptedFile> TransferService::stream_upload(FileUpload& upload) {
 }
 
 Result<SubmitResponse> TransferService::submit_file(const SubmitRequest& request, ContentReader& contents) {
+  RETURN_IF_ERROR(validate_product_metadata(request.metadata));
   RETURN_IF_ERROR(check_replacement_name(node_.get_spool(), request));
   return upload_file(request, contents);
 }

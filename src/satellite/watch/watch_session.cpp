@@ -9,6 +9,7 @@
 #include "daemon/runtime/worker_pool.hpp"
 #include "satellite/watch/entry_rules.hpp"
 #include "satellite/watch/finished_directories.hpp"
+#include "satellite/watch/sidecar.hpp"
 #include "satellite/watch/tree_monitor.hpp"
 #include "satellite/watch/watch_records.hpp"
 
@@ -88,6 +89,7 @@ class WatchSession {
     }
     for (const auto& [name, mask] : *changes) {
       scan_entry(name, /*is_rewritten=*/(mask & IN_CLOSE_WRITE) != 0);
+      if (const std::optional<std::string> target = find_sidecar_target(settings_, name)) scan_entry(*target);
       directories_.record_change(name, mask, /*has_files=*/has_entry_within(pending_, name, name));
     }
     return true;
@@ -144,6 +146,8 @@ class WatchSession {
       status_.record_entry(name, EntryState::Ignored, "its name matches a pattern of the key ignore");
     } else if (is_directory) {
       return scan_directory(name);
+    } else if (find_sidecar_target(settings_, name)) {
+      status_.record_entry(name, EntryState::Ignored, "it is a sidecar");
     } else if (needs_check(name, *status) || is_rewritten || pending_.contains(name)) {
       add_entry(name, *status, is_rewritten);
     }
@@ -245,6 +249,12 @@ class WatchSession {
     const auto statement = records_.find_statement(name, *status);
     if (!statement && !file->sent_version) return defer_entry(entry, statement.error());
     if (statement) file->statement = *statement;
+    if (!target && !settings_.sidecar_suffix.empty()) {
+      Result<Sidecar> sidecar = read_sidecar(settings_, name);
+      if (sidecar) file->sidecar = std::move(*sidecar);
+      if (!sidecar && !records_.is_declared(name, *status))
+        return defer_entry(entry, {EntryState::Blocked, sidecar.error().message});
+    }
     // A marker goes last, so that it still exists after a restart for the files that remain.
     if (ChecksumMarker* const marker = records_.find_checksum_marker(name, *status)) {
       if (const ChecksumLine* const awaited =
@@ -305,6 +315,7 @@ class WatchSession {
   const ChecksumLine* find_awaited_file(ChecksumMarker& marker) {
     for (; marker.taken_count < marker.files.size(); ++marker.taken_count) {
       const ChecksumLine& file = marker.files[marker.taken_count];
+      if (find_sidecar_target(settings_, file.name)) continue;
       if (pending_.contains(file.name)) return &file;
       const std::optional<struct stat> status = read_entry_status(settings_, file.name);
       const std::optional<SentVersion> sent =
@@ -450,7 +461,7 @@ Result<> run_watch_session(const WatchSettings& settings, const WatchEnvironment
                            const std::stop_token& stop_token, const std::function<void()>& on_open) {
   RETURN_IF_ERROR(settings.check_ignore_patterns());
   WatchSettings resolved = settings;
-  ASSIGN_OR_RETURN(resolved.directory, resolve_trusted_links(settings.directory));
+  ASSIGN_OR_RETURN(resolved.directory, settings.resolve_directory());
   ASSIGN_OR_RETURN(TreeMonitor monitor, TreeMonitor::open(resolved.directory));
   ASSIGN_OR_RETURN(WatchRecords records, WatchRecords::open(resolved, environment));
   std::optional<WatchSession> session;

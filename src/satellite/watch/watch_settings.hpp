@@ -1,9 +1,11 @@
 // One [[watch]] entry of the configuration (docs/configuration.md).
 #pragma once
 
+#include <filesystem>
 #include <string>
 #include <vector>
 
+#include "api/common/trusted_path.hpp"
 #include "base/core/error.hpp"
 #include "transfer/format/transfer_types.hpp"
 
@@ -32,6 +34,19 @@ struct WatchSettings {
   /// The last pattern that matches decides, and a leading '!' makes an exception. Those here are Zarr's metadata.
   std::vector<std::string> ignore_patterns = {".*",       "*.tmp",    "*.part",   "*.partial",  "*~",
                                               "!.zarray", "!.zattrs", "!.zgroup", "!.zmetadata"};
+  std::string sidecar_suffix;  ///< Unless it is empty, each file needs a sidecar (satellite/watch/sidecar.hpp).
+  std::string allowed_root;    ///< For a watch that a command can set: its entry of operations.watch_directories.
+
+  /// Returns the canonical path. No symbolic link below `allowed_root` is followed, whoever owns it.
+  [[nodiscard]] Result<std::string> resolve_directory() const {
+    ASSIGN_OR_RETURN(std::string resolved, resolve_trusted_links(directory));
+    if (allowed_root.empty()) return resolved;
+    ASSIGN_OR_RETURN(const std::filesystem::path root, resolve_trusted_links(allowed_root));
+    if (std::filesystem::path(resolved).lexically_relative(root) ==
+        std::filesystem::path(directory).lexically_relative(allowed_root).lexically_normal())
+      return resolved;
+    return make_error(ErrorCode::InvalidArgument, "{} passes a symbolic link below {}", directory, allowed_root);
+  }
 
   [[nodiscard]] bool needs_checksums() const {
     return completion == CompletionMode::Unset || completion == CompletionMode::Checksum;

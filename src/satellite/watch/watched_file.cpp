@@ -8,6 +8,7 @@
 #include "base/crypto/sha256.hpp"
 #include "daemon/runtime/log.hpp"
 #include "migration/satellite_ids/legacy_ids.hpp"
+#include "satellite/watch/sidecar.hpp"
 
 namespace crossflow {
 namespace {
@@ -37,6 +38,10 @@ class Submission {
                  .origin = make_origin(settings, file)} {}
 
   Result<WatchOutcome> run() {
+    if (const std::optional<Sidecar>& sidecar = file_.sidecar) {
+      request_.priority = sidecar->priority.value_or(request_.priority);
+      request_.metadata.insert(sidecar->metadata.begin(), sidecar->metadata.end());
+    }
     if (const Result<> finished = guard_.check_finished(); !finished) {
       if (guard_.get_writer_state() != WriterState::Unknown) return WatchOutcome::Unfinished;
       return make_error(ErrorCode::Conflict, R"({}; grant that capability, or set another completion than "close")",
@@ -50,6 +55,7 @@ class Submission {
     const Result<> removal = removes_file ? guard_.remove_file() : removable;
     if (!removal) return make_error(ErrorCode::Io, "it was sent, but not removed: {}", removal.error().message);
     if (removes_file) {
+      if (file_.sidecar) remove_sidecar(settings_, file_);
       log_event(LogLevel::Info, "watch_file_removed",
                 {{"path", reader_.get_path()},
                  {"file_id", outcome == WatchOutcome::Skipped ? "" : request_.file_id.value_or("")},

@@ -8,6 +8,7 @@
 #include <stop_token>
 
 #include "api/common/api_types.hpp"
+#include "api/common/file_reader.hpp"
 #include "api/common/protected_files.hpp"
 #include "satellite/watch/checksum_format.hpp"
 #include "satellite/watch/file_ids.hpp"
@@ -35,6 +36,12 @@ struct CompletionStatement {
   Duration marker_time{};                  ///< When the newest such marker was written.
 };
 
+struct Sidecar {
+  FileVersion version;
+  std::optional<Priority> priority;
+  FileMetadata metadata;
+};
+
 struct WatchedFile {
   WatchedFile(std::string file_name, const struct stat& file_status)
       : name(std::move(file_name)), status(file_status) {}
@@ -50,6 +57,7 @@ struct WatchedFile {
   std::optional<SentVersion> sent_version;
   /// Of earlier copies for the same checksum marker. A producer that retries its copy can give it another timestamp.
   std::vector<std::string> earlier_file_ids;
+  std::optional<Sidecar> sidecar;
   bool is_lost = false;  ///< The spool may have lost sent_version before its receipt.
   /// A submission sets it, so that a retry after a refusal need not read the file.
   std::optional<Digest> content_hash;

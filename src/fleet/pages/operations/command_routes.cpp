@@ -53,6 +53,11 @@ Result<commands::Command> make_command(const HttpRequest& request, CommandClient
   if (action == "logs")
     return make_logs_command(request.find_parameter("level").value_or("info"), kDefaultLogLineCount);
   if (action == "set") return make_settings_command(split_lines(get_text("settings")), kDefaultRollbackSeconds);
+  if (action == "activate" || action == "roll-back")
+    return make_activation_command(get_text("upload"), action == "roll-back", kDefaultRollbackSeconds,
+                                   kDefaultSoakSeconds);
+  if (action == "list-uploads") return make_upload_listing_command();
+  if (action == "remove-upload") return make_upload_removal_command(get_text("upload"));
   if (action == "upload") return stage_upload(request, client);
   return make_error(ErrorCode::NotFound, "there is no command \"{}\"", action);
 }
@@ -62,12 +67,25 @@ Result<CommandClient> open_client(const FleetOptions& fleet) {
   return CommandClient(fleet.socket_path, std::move(signer), kDefaultCommandLifetimeHours * 1h);
 }
 
+Result<std::vector<std::string>> select_satellites(const HttpRequest& request, CommandClient& client) {
+  const std::string scope = request.find_parameter("scope").value_or("node");
+  if (scope == "all") return client.list_satellites();
+  if (scope != "node" && scope != "domain")
+    return make_error(ErrorCode::InvalidArgument, "scope is {:?}; expected node, domain or all", scope);
+  ASSIGN_OR_RETURN(const std::string name, get_required_parameter(request, scope));
+  return scope == "node" ? std::vector{name} : client.list_satellites(name);
+}
+
+/// Responds with the first command.
 Result<HttpResponse> submit_command(const FleetOptions& fleet, const HttpRequest& request) {
-  ASSIGN_OR_RETURN(const std::string node, get_required_parameter(request, "node"));
   ASSIGN_OR_RETURN(CommandClient client, open_client(fleet));
+  ASSIGN_OR_RETURN(const std::vector<std::string> nodes, select_satellites(request, client));
   ASSIGN_OR_RETURN(commands::Command command, make_command(request, client));
+  if (request.find_parameter("scope").value_or("node") != "node" &&
+      (command.has_change_settings() || command.has_activate_software()))
+    *command.mutable_rollout() = make_rollout({}, nodes.size());
   command.set_idempotency_key(request.find_parameter("idempotency_key").value_or(""));
-  ASSIGN_OR_RETURN(const auto statuses, client.submit_commands({&node, 1}, command));
+  ASSIGN_OR_RETURN(const auto statuses, client.submit_commands(nodes, command));
   return HttpResponse{.body = dump_json(statuses.front())};
 }
 
@@ -75,11 +93,11 @@ Result<HttpResponse> submit_command(const FleetOptions& fleet, const HttpRequest
 
 Result<HttpRoute> make_command_route(const FleetOptions& fleet) {
   RETURN_IF_ERROR(open_client(fleet));
-  return HttpRoute{
-      "POST",
-      "/commands/{action}",
-      {"node", "tenant", "file_id", "priority", "path", "level", "settings", "name", "replace", "idempotency_key"},
-      std::bind_front(submit_command, fleet)};
+  return HttpRoute{"POST",
+                   "/commands/{action}",
+                   {"scope", "node", "domain", "upload", "tenant", "file_id", "priority", "path", "level", "settings",
+                    "name", "replace", "idempotency_key"},
+                   std::bind_front(submit_command, fleet)};
 }
 
 }  // namespace crossflow

@@ -13,8 +13,12 @@ const CONFIRMATIONS = new Map([
     (fields) =>
       `Cancel ${fields.tenant}/${fields.file_id}? ${fields.node} deletes its copy, and the file is never delivered.`,
   ],
-  ['set', (fields) => `Restart the node on ${fields.node} with these settings?\n\n${fields.settings}`],
+  ['set', (fields) => `Restart the node on ${describeScope(fields)} with these settings?\n\n${fields.settings}`],
+  ['activate', (fields) => `Restart the node on ${describeScope(fields)} with the software ${fields.upload}?`],
+  ['roll-back', (fields) => `Replace the software ${fields.upload} on ${describeScope(fields)} with the previous one?`],
+  ['remove-upload', (fields) => `Delete ${fields.upload} from ${describeScope(fields)}?`],
 ]);
+const describeScope = ({ node, domain }) => node ?? (domain ? `the satellites of ${domain}` : 'all satellites');
 const REVERSIBLE_FILE_ACTIONS = ['pause', 'resume', 'priority'];
 const COMMAND_KEY_PREFIX = 'command:';
 const LEDGER_NOTES = new Map([
@@ -39,6 +43,7 @@ async function fetchCommands() {
 // After another command for the same resource, a repeated command is a new command and no retry.
 function getChangedResource(action, fields) {
   if (action === 'set') return JSON.stringify([fields.node]);
+  if (action === 'activate' || action === 'roll-back') return 'software';
   return REVERSIBLE_FILE_ACTIONS.includes(action) ? JSON.stringify([fields.tenant, fields.file_id]) : null;
 }
 
@@ -92,13 +97,17 @@ const isUnconfirmed = (command) => command.finished_time === null && command.is_
 function createCommandState(state, command) {
   return isUnconfirmed(command)
     ? createAnnotated(createStatus('Not confirmed', 'warning'), UNCONFIRMED_NOTE)
-    : createStatus(formatIdentifier(state), COMMAND_TONES.get(state));
+    : createStatus(formatIdentifier(command.is_held ? 'held' : state), COMMAND_TONES.get(state));
 }
 
 function drawCommands(commands, allowsCommands) {
   listedCommands = commands;
   [getElement('command-form').hidden, getElement('read-only-note').hidden] = [!allowsCommands, allowsCommands];
-  drawTable('commands', {
+  drawCommandTable('commands', commands, allowsCommands, 'pending or recent commands');
+}
+
+function drawCommandTable(id, commands, allowsCommands, noun) {
+  drawTable(id, {
     columns: [
       makeTextColumn(
         'Command',
@@ -116,7 +125,7 @@ function drawCommands(commands, allowsCommands) {
       makeNumberColumn('Issued', (row) => Date.parse(row.issue_time), formatClockTime),
     ],
     rows: commands,
-    noun: 'pending or recent commands',
+    noun,
     emptyText: 'This ground node has no command.',
   });
 }
@@ -128,6 +137,16 @@ function showCommandFields() {
       .split(' ')
       .includes(getElement('command-action').value);
   }
+  const { scope } = getElement('command-form').elements;
+  for (const label of document.querySelectorAll('[data-scope]'))
+    label.hidden = label.control.disabled = label.dataset.scope !== (scope.disabled ? 'node' : scope.value);
+}
+
+// A JSON string is also a TOML string.
+function makeWatchFields({ watch, path, tenant, completion, priority, move, ...scopeFields }) {
+  const keys = Object.entries({ directory: path, tenant, completion, priority, move: move === 'true' });
+  const text = keys.map(([key, value]) => `${key}=${JSON.stringify(value)}`).join(',');
+  return { ...scopeFields, settings: `watches.${watch}={${text}}` };
 }
 
 // Returns the command, or null if the request has failed.
@@ -137,11 +156,14 @@ async function postCommand(path, parameters, body) {
   try {
     // An upload may take any time.
     const command = await callApi(path, parameters, { method: 'POST', body, signal: null });
+    const rolloutId = command.counts ? command.id : command.is_held && command.rollout_id;
     setContent(
       'command-note',
       isUnconfirmed(command)
         ? createStatus(`Command ${command.id} for ${command.node} is not confirmed: ${UNCONFIRMED_NOTE}.`, 'bad')
-        : `The ground node has recorded command ${command.id} for ${command.node}, issued at ${formatClockTime(command.issue_time)}. The list shows its state.`,
+        : rolloutId
+          ? `The list shows the state of rollout ${rolloutId}.`
+          : `The ground node has recorded command ${command.id} for ${command.node}, issued at ${formatClockTime(command.issue_time)}. The list shows its state.`,
     );
     return command;
   } catch (error) {
@@ -170,10 +192,11 @@ getElement('command-form').addEventListener('keydown', (event) => {
 });
 
 onSubmit('command-form', () => {
-  const action = getElement('command-action').value;
-  const fields = Object.fromEntries(
+  let action = getElement('command-action').value;
+  let fields = Object.fromEntries(
     [...new FormData(getElement('command-form'))].map(([name, value]) => [name, value.trim()]),
   );
+  if (action === 'watch') [action, fields] = ['set', makeWatchFields(fields)];
   if (CONFIRMATIONS.has(action) && !confirm(CONFIRMATIONS.get(action)(fields))) return;
   const file = action === 'upload' ? getElement('upload-file').files[0] : undefined;
   submitCommand(action, { ...fields, name: file?.name ?? '' }, file);
@@ -182,14 +205,16 @@ onSubmit('command-form', () => {
 ACTIONS.set('withdrawCommand', (id) => postCommand(`v1/fleet/commands/${encodeURIComponent(id)}/withdraw`));
 ACTIONS.set('showOutput', (id) => {
   getElement('command-output').hidden = false;
-  setContent('command-output', listedCommands.find((command) => command.id === id).output);
+  const commands = [...listedCommands, ...snapshot.rollouts.flatMap((rollout) => rollout.commands ?? [])];
+  setContent('command-output', commands.find((command) => command.id === id).output);
   getElement('command-output').scrollIntoView({ block: 'nearest' });
 });
 ACTIONS.set('prepareCommand', (action, fields) => {
   getElement('command-action').value = action;
+  getElement('command-form').elements.scope.value = 'node';
   for (const [name, value] of Object.entries(fields)) getElement('command-form').elements[name].value = value;
   showCommandFields();
   getElement('command-action').focus();
 });
-getElement('command-action').addEventListener('change', showCommandFields);
+getElement('command-form').addEventListener('change', showCommandFields);
 showCommandFields();

@@ -19,12 +19,13 @@ async function fetchSnapshot() {
     name,
     error: `${formatIdentifier(error.message.charAt(0))}${error.message.slice(1)}.`,
   });
-  const [{ nodes }, { links }, { tenants }, commands, transfers, selectedNode] =
+  const [{ nodes }, { links }, { tenants }, commands, rollouts, transfers, selectedNode] =
     await Promise.all([
       callApi('v1/fleet/nodes'),
       callApi('v1/fleet/links'),
       callApi('v1/fleet/tenants'),
       fetchCommands(),
+      fetchRollouts(),
       findTransfers(fileSearch).catch(describeError),
       name ? callApi(`v1/fleet/nodes/${encodeURIComponent(name)}`).catch(describeError) : null,
     ]);
@@ -33,6 +34,7 @@ async function fetchSnapshot() {
     fleet: describeFleet(nodes, links),
     tenants,
     commands,
+    rollouts,
     transfers,
     selectedNode,
     time: new Date(),
@@ -69,6 +71,7 @@ function drawPage() {
   drawUsage();
   drawTransfers(transfers, session.allowsCommands);
   drawCommands(commands, session.allowsCommands);
+  drawRollouts(snapshot.rollouts, session.allowsCommands);
   drawConnectionState();
   document.body.dataset.state = 'drawn';
 }

@@ -1,0 +1,179 @@
+#include "daemon/process/software_supervisor.hpp"
+
+#include <sys/prctl.h>
+#include <sys/wait.h>
+
+#include <csignal>
+#include <nlohmann/json.hpp>
+#include <thread>
+
+#include "base/core/json_text.hpp"
+#include "base/core/posix.hpp"
+#include "base/file_system/file_system.hpp"
+#include "daemon/configuration/configuration.hpp"
+
+namespace crossflow {
+
+// NOLINTBEGIN(misc-use-internal-linkage): argument-dependent lookup must find these functions.
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(SoftwareVersion, name, sha256, directory)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(SoftwareRecord, version, previous, command_id, timeout_s, needs_spool,
+                                                trial_error, fault)
+// NOLINTEND(misc-use-internal-linkage)
+
+namespace {
+
+constexpr const char* kRecordVariable = "CROSSFLOW_SOFTWARE";
+constexpr int kTrialSignal = SIGUSR1;
+/// As in a shell, and in the dynamic loader.
+constexpr int kNotExecutedCode = 127;
+constexpr Duration kStopTimeout = 30s;
+constexpr Duration kRestartDelay = 1s;
+/// A confirmed version is given up after this many runs in a row that are shorter than kMinRunTime.
+constexpr int kMaxShortRunCount = 3;
+constexpr Duration kMinRunTime = 60s;
+
+Result<SoftwareRecord> parse_record(std::string_view text) {
+  try {
+    return nlohmann::json::parse(text).get<SoftwareRecord>();
+  } catch (const nlohmann::json::exception& error) {
+    return make_error(ErrorCode::Corrupt, "a record of operations.software_directory is damaged: {}", error.what());
+  }
+}
+
+sigset_t get_handled_signals() {
+  sigset_t signals;
+  sigemptyset(&signals);
+  for (const int number : {SIGTERM, SIGINT, SIGHUP, SIGCHLD, kTrialSignal}) sigaddset(&signals, number);
+  return signals;
+}
+
+/// The child has its own process group, so it gets a terminal's signal once, and takes its own children with it.
+pid_t start_child(const NodeConfiguration& configuration, const SoftwareRecord& record) {
+  const pid_t parent_id = getpid();
+  const pid_t child_id = fork();
+  if (child_id < 0) std::exit(EXIT_FAILURE);  // The service manager repeats the start.
+  setpgid(child_id, 0);
+  if (child_id > 0) return child_id;
+  prctl(PR_SET_PDEATHSIG, SIGKILL);
+  setenv(kRecordVariable, dump_json(nlohmann::json(record)).c_str(), /*replace=*/1);
+  const std::filesystem::path path = record.version.directory.empty()
+                                         ? "/proc/self/exe"
+                                         : std::filesystem::path(configuration.operations.software_directory) /
+                                               record.version.directory / kSoftwareExecutableName;
+  // The resolved path gives the process its name. Only the link reaches an executable that a package has replaced.
+  std::error_code ignored;
+  for (const std::filesystem::path& candidate : {std::filesystem::canonical(path, ignored), path}) {
+    if (getppid() == parent_id)
+      execl(candidate.c_str(), candidate.c_str(), "node", "--config", configuration.path.c_str(), nullptr);
+  }
+  _exit(kNotExecutedCode);
+}
+
+bool is_confirmed(const NodeConfiguration& configuration, const SoftwareRecord& record) {
+  return read_software_record(configuration, kConfirmedRecordName).value_or(SoftwareRecord()).command_id ==
+         record.command_id;
+}
+
+struct ChildResult {
+  int status = 0;
+  bool is_stopping = false;
+  bool has_trial_request = false;
+  bool has_timed_out = false;
+};
+
+ChildResult run_child(const NodeConfiguration& configuration, const SoftwareRecord& record, bool is_trial) {
+  const sigset_t signals = get_handled_signals();
+  const pid_t child_id = start_child(configuration, record);
+  TimePoint trial_deadline = is_trial ? TimePoint::clock::now() + record.timeout_s * 1s : TimePoint::max();
+  TimePoint stop_deadline = TimePoint::max();
+  ChildResult result;
+  while (waitpid(child_id, &result.status, WNOHANG) == 0) {
+    const timespec interval{.tv_sec = 1, .tv_nsec = 0};
+    const int number = sigtimedwait(&signals, nullptr, &interval);
+    const TimePoint now = TimePoint::clock::now();
+    if (number == SIGHUP) kill(child_id, SIGHUP);
+    if (number == SIGTERM || number == SIGINT || number == kTrialSignal) {
+      (number == kTrialSignal ? result.has_trial_request : result.is_stopping) = true;
+      kill(child_id, SIGTERM);
+      stop_deadline = std::min(stop_deadline, now + kStopTimeout);
+    }
+    if (now >= trial_deadline) {
+      trial_deadline = TimePoint::max();
+      result.has_timed_out = !is_confirmed(configuration, record);
+    }
+    if (result.has_timed_out || now >= stop_deadline) kill(child_id, SIGKILL);
+  }
+  kill(-child_id, SIGKILL);
+  return result;
+}
+
+}  // namespace
+
+Result<SoftwareRecord> read_software_record(const NodeConfiguration& configuration, const char* name) {
+  const Result<Bytes> contents =
+      read_whole_file(get_posix_file_system(), configuration.operations.software_directory + '/' + name);
+  if (!contents && contents.error().code == ErrorCode::NotFound) return SoftwareRecord();
+  return contents.and_then([](const Bytes& bytes) { return parse_record(as_string_view(bytes)); });
+}
+
+Result<> write_software_record(const NodeConfiguration& configuration, const char* name, const SoftwareRecord& record) {
+  return replace_file(get_posix_file_system(), configuration.operations.software_directory + '/' + name,
+                      as_byte_view(dump_json(nlohmann::json(record))));
+}
+
+const std::optional<SoftwareRecord>& get_running_software() {
+  static const std::optional<SoftwareRecord> record = []() -> std::optional<SoftwareRecord> {
+    const char* const text = std::getenv(kRecordVariable);
+    if (text == nullptr) return std::nullopt;
+    prctl(PR_SET_PDEATHSIG, SIGKILL);  // A restart by another thread than the first has cleared it.
+    return parse_record(text).value_or(SoftwareRecord());
+  }();
+  return record;
+}
+
+std::string get_software_version() {
+  const std::optional<SoftwareRecord>& running = get_running_software();
+  return running && !running->version.name.empty() ? CROSSFLOW_VERSION "+" + running->version.name : CROSSFLOW_VERSION;
+}
+
+void request_software_trial() { kill(getppid(), kTrialSignal); }
+
+std::string describe_exit_status(int status) {
+  if (WIFSIGNALED(status)) return fmt::format("was killed by signal {}", WTERMSIG(status));
+  if (WEXITSTATUS(status) == kNotExecutedCode) return "cannot be executed, or lacks a library";
+  return fmt::format("exited with code {}", WEXITSTATUS(status));
+}
+
+void supervise_software(const NodeConfiguration& configuration) {
+  const sigset_t signals = get_handled_signals();
+  sigprocmask(SIG_BLOCK, &signals, nullptr);
+  std::signal(SIGCHLD, SIG_DFL);  // An inherited SIG_IGN would discard the exit status.
+  ChildResult last;
+  std::string trial_error;
+  for (int short_run_count = 0;;) {
+    const bool is_trial = last.has_trial_request;
+    Result<SoftwareRecord> stored =
+        read_software_record(configuration, is_trial ? kTrialRecordName : kConfirmedRecordName);
+    if (stored && !is_trial && short_run_count >= kMaxShortRunCount)
+      stored = make_error(ErrorCode::Io, "{} {}", stored->version.name, describe_exit_status(last.status));
+    SoftwareRecord record = stored.value_or(SoftwareRecord());
+    record.trial_error = std::exchange(trial_error, "");
+    record.fault =
+        stored ? "" : "the node runs the version that was installed before launch, because " + stored.error().message;
+
+    const TimePoint start_time = TimePoint::clock::now();
+    last = run_child(configuration, record, is_trial);
+    if (!last.is_stopping && last.has_trial_request) continue;
+    if (!last.is_stopping && is_trial && !is_confirmed(configuration, record)) {
+      trial_error = last.has_timed_out ? fmt::format("had no contact within {} s", record.timeout_s)
+                                       : describe_exit_status(last.status);
+      continue;
+    }
+    if (last.is_stopping || record.version.directory.empty())
+      std::exit(WIFEXITED(last.status) ? WEXITSTATUS(last.status) : EXIT_FAILURE);
+    short_run_count = is_trial || TimePoint::clock::now() - start_time >= kMinRunTime ? 0 : short_run_count + 1;
+    std::this_thread::sleep_for(kRestartDelay);
+  }
+}
+
+}  // namespace crossflow

@@ -1,0 +1,105 @@
+#include "satellite/watch/sidecar.hpp"
+
+#include <nlohmann/json.hpp>
+
+#include "api/common/guarded_file.hpp"
+#include "base/text/text_file.hpp"
+#include "daemon/runtime/log.hpp"
+#include "satellite/watch/entry_rules.hpp"
+
+namespace crossflow {
+namespace {
+
+using Json = nlohmann::json;
+
+constexpr std::size_t kMaxSidecarBytes = 64 << 10;
+
+Result<Json> parse_object(const std::string& text) {
+  std::vector<std::set<std::string>> keys;  // Of each open object.
+  std::optional<std::string> repeated_key;
+  const auto check_key = [&](int /*depth*/, Json::parse_event_t event, const Json& value) {
+    if (event == Json::parse_event_t::object_start) keys.emplace_back();
+    if (event == Json::parse_event_t::object_end) keys.pop_back();
+    if (event == Json::parse_event_t::key && !keys.back().insert(value).second) repeated_key = value;
+    return true;
+  };
+  try {
+    Json object = Json::parse(text, check_key, /*allow_exceptions=*/true, /*ignore_comments=*/true);
+    if (repeated_key) return make_error(ErrorCode::InvalidArgument, "it has the key {:?} twice", *repeated_key);
+    if (object.is_object()) return object;
+    return make_error(ErrorCode::InvalidArgument, "it is a JSON {}, expected an object", object.type_name());
+  } catch (const Json::exception& error) {
+    const std::string_view message = error.what();
+    return make_error(ErrorCode::InvalidArgument, "{}",
+                      message.substr(message.find(' ') + 1));  // Omits the error's ID.
+  }
+}
+
+Result<std::string> get_text(const std::string& key, const Json& value) {
+  if (value.is_string()) return value.get<std::string>();
+  if (value.is_number() || value.is_boolean()) return value.dump();
+  return make_error(ErrorCode::InvalidArgument, "{:?} is a JSON {}, expected a string, a number or a boolean", key,
+                    value.type_name());
+}
+
+Result<Sidecar> parse_sidecar(const std::string& text) {
+  ASSIGN_OR_RETURN(const Json object, parse_object(text));
+  Sidecar sidecar;
+  for (const auto& [key, value] : object.items()) {
+    if (key == "metadata" && value.is_object()) {
+      for (const auto& [name, item] : value.items()) {
+        if (name.starts_with("crossflow."))
+          return make_error(ErrorCode::InvalidArgument, "the metadata key {:?} is reserved", name);
+        ASSIGN_OR_RETURN(sidecar.metadata[name], get_text(name, item));
+      }
+    } else if (key == "priority") {
+      ASSIGN_OR_RETURN(sidecar.priority, get_text(key, value).and_then(parse_priority));
+    } else if (key == "product" || key == "product_file_count") {
+      ASSIGN_OR_RETURN(sidecar.metadata[key == "product" ? kProductIdKey : kProductFileCountKey], get_text(key, value));
+    } else {
+      return make_error(
+          ErrorCode::InvalidArgument,
+          "it has the key {:?}; expected priority, product, product_file_count, or an object named metadata", key);
+    }
+  }
+  return sidecar;
+}
+
+}  // namespace
+
+std::optional<std::string> find_sidecar_target(const WatchSettings& settings, std::string_view name) {
+  const std::string& suffix = settings.sidecar_suffix;
+  if (suffix.empty() || !name.ends_with(suffix) || find_path_before_removal(name)) return std::nullopt;
+  name.remove_suffix(suffix.size());
+  const std::string_view component = get_last_component(name);
+  return component.empty() || component == "." || component == ".." ? std::nullopt : std::optional<std::string>(name);
+}
+
+Result<Sidecar> read_sidecar(const WatchSettings& settings, const std::string& name) {
+  const std::string sidecar_name = name + settings.sidecar_suffix;
+  const auto read_contents = [&]() -> Result<Sidecar> {
+    ASSIGN_OR_RETURN(const FileReader reader, open_watched_file(settings, sidecar_name));
+    const std::optional<FileVersion> version = reader.get_version();
+    if (!version || version->size > kMaxSidecarBytes)
+      return make_error(ErrorCode::InvalidArgument, "expected a regular file of at most {} bytes", kMaxSidecarBytes);
+    ASSIGN_OR_RETURN(
+        Sidecar sidecar,
+        read_text_file(get_descriptor_path(reader.get_descriptor()), kMaxSidecarBytes).and_then(parse_sidecar));
+    sidecar.version = *version;
+    return sidecar;
+  };
+  if (!read_entry_status(settings, sidecar_name))
+    return make_error(ErrorCode::NotFound, "it waits for its sidecar {:?}", sidecar_name);
+  return read_contents().map_error([&](const Error& error) {
+    return Error{error.code, fmt::format("its sidecar {:?} is invalid: {}", sidecar_name, error.message)};
+  });
+}
+
+void remove_sidecar(const WatchSettings& settings, const WatchedFile& file) {
+  Result<FileReader> reader = open_watched_file(settings, file.name + settings.sidecar_suffix);
+  if (!reader || !file.sidecar || reader->get_version() != file.sidecar->version) return;
+  if (const Result<> removed = GuardedFile(*reader, [] { return WriterState::Absent; }).remove_file(); !removed)
+    log_event(LogLevel::Warning, "watch_sidecar_kept", {{"error", removed.error().message}});
+}
+
+}  // namespace crossflow

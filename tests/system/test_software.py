@@ -1,0 +1,190 @@
+"""The activation and the rollback of uploaded software, and the commands for uploads."""
+
+import os
+import signal
+import subprocess
+from pathlib import Path
+
+import pytest
+from fleet_operator import Operator, start_commanded_fleet
+from local_fleet import LAST_RELEASE_BINARY, REPOSITORY, run_crossflow, wait_until
+from software_fleet import CRASHING_VERSION, GOOD_VERSION, HANGING_VERSION, allow_software
+
+
+class Satellite:
+    def __init__(self, fleet, installer=None):
+        self.node = fleet.add_chain()
+        self.uploads = allow_software(self.node)
+        self.software = self.node.settings["operations"]["software_directory"]
+        if installer:
+            self.node.settings["operations"]["software_installer"] = path = fleet.directory / "installer"
+            path.write_text(installer)
+            path.chmod(0o700)
+        fleet.start_nodes()
+        self.operator = Operator(fleet)
+        self.operator.wait_for_nodes("source")
+
+    def activate(self, name, contents, *arguments, soak_s=0, **options):
+        (self.uploads / name).write_text(contents)
+        return self.operator.run_command("activate", "--soak", str(soak_s), *arguments, "--", name, "source", **options)
+
+    def get_upload_name(self):
+        """Of the latest start."""
+        return self.node.read_log_events("node_started")[-1]["version"].partition("+")[2]
+
+    def get_child_id(self):
+        process_id = self.node.process.pid
+        return int(Path(f"/proc/{process_id}/task/{process_id}/children").read_text())
+
+    def cut_power(self):
+        child = Path(f"/proc/{self.get_child_id()}/fd")
+        self.node.stop(signal.SIGKILL)
+        wait_until(lambda: not any(child.glob("*")))
+        self.node.start()
+
+
+def test_confirmed_version_stays_until_its_rollback(fleet):
+    satellite = Satellite(fleet)
+    operator, name = satellite.operator, "-v 1; $(touch x)"
+    assert "and keeps it" in satellite.activate(name, GOOD_VERSION).stdout
+    assert "nothing has changed" in satellite.activate(name, GOOD_VERSION).stdout
+    for _ in range(2):
+        satellite.activate("v2", GOOD_VERSION + f"# {os.urandom(4).hex()}")
+    assert len(list(satellite.software.glob("version-*"))) == 3
+    satellite.activate("v3", GOOD_VERSION)
+    assert len(list(satellite.software.glob("version-*"))) == 3
+    operator.run_command("remove-upload", "v2", "source")
+    operator.run_command("set", "source", "log.level=debug")
+    satellite.cut_power()
+    assert satellite.get_upload_name() == "v3"
+    wait_until(lambda: operator.get_node("source")["version"].endswith("+v3"))
+
+    for expected in "runs v2", "nothing has changed":
+        assert expected in operator.run_command("roll-back", "v3", "source", "--soak", "0").stdout
+    assert "before launch" in operator.run_command("roll-back", "v2", "source", "--soak", "0").stdout
+    satellite.cut_power()
+    assert satellite.get_upload_name() == ""
+
+
+@pytest.mark.parametrize(
+    "contents, expected",
+    [
+        (CRASHING_VERSION, "was killed by signal 11"),
+        ("#!/bin/sh\n", "exited with code 0"),
+        ("no program", "cannot be executed"),
+        (HANGING_VERSION, "had no contact within 10 s"),
+    ],
+    ids=["crash", "exit", "format", "hang"],
+)
+def test_bad_version_is_rolled_back(fleet, contents, expected):
+    satellite = Satellite(fleet)
+    satellite.activate("good", GOOD_VERSION)
+    error = satellite.activate("bad", contents, "--rollback-after", "10", exit_code=1).stderr
+    assert f"the new version {expected}" in error and "runs good" in error
+    assert expected in satellite.node.read_log_events("software_rolled_back")[0]["reason"]
+    satellite.node.send_files("--wait", "-", input="x")
+
+
+def test_version_is_rolled_back_without_the_ground(fleet):
+    satellite = Satellite(fleet)
+    satellite.activate("new", GOOD_VERSION, "--no-wait", "--rollback-after", "15", soak_s=5)
+    wait_until(lambda: satellite.get_upload_name() == "new")
+    fleet.nodes["ground"].stop(signal.SIGKILL)
+    wait_until(lambda: satellite.get_upload_name() == "")
+
+
+@pytest.mark.parametrize("contents", [GOOD_VERSION, HANGING_VERSION], ids=["good", "hang"])
+def test_power_loss_ends_a_trial(fleet, contents):
+    satellite = Satellite(fleet)
+    marker = fleet.directory / "started"
+    output = satellite.activate("new", contents.replace("exec", f"touch {marker}; exec"), "--no-wait", soak_s=500)
+    wait_until(marker.exists)
+    satellite.cut_power()
+    assert satellite.get_upload_name() == ""
+    result = satellite.operator.run_command("result", output.stdout.split()[2], exit_code=1)
+    assert "restarted during the trial" in result.stderr
+
+
+def test_version_that_crashes_within_the_soak_time_is_rolled_back(fleet):
+    satellite = Satellite(fleet)
+    contents = GOOD_VERSION.replace("exec", "(sleep 8; kill -KILL $$) &\nexec")
+    assert "signal 9" in satellite.activate("new", contents, soak_s=30, exit_code=1).stderr
+
+
+def test_confirmed_version_that_no_longer_starts_leaves_the_satellite_reachable(fleet):
+    satellite = Satellite(fleet)
+    satellite.activate("v1", GOOD_VERSION)
+    next(satellite.software.glob("version-*/crossflow")).unlink()
+    os.kill(satellite.get_child_id(), signal.SIGKILL)
+    wait_until(lambda: satellite.get_upload_name() == "")
+    wait_until(satellite.node.is_ready)
+    assert "v1 cannot be executed" in satellite.node.get_faults()["software"]
+    satellite.activate("v1", GOOD_VERSION)
+    assert satellite.get_upload_name() == "v1" and "software" not in satellite.node.get_faults()
+
+
+def test_refusal_of_the_installer_changes_nothing(fleet):
+    satellite = Satellite(fleet, installer='#!/bin/sh\n[ -s "$1" ] || exit 0\necho "bad signature" >&2\nexit 3\n')
+    assert "exited with code 3: bad signature" in satellite.activate("new", "x", exit_code=1).stderr
+    assert "has not left" in satellite.activate("new", "", exit_code=1).stderr
+    (satellite.uploads / "link").symlink_to("new")
+    for arguments, exit_code, expected in (
+        (["activate", "absent", "source"], 2, "No such file"),
+        (["activate", "link", "source"], 2, "link"),
+        (["activate", "../installer", "source"], 2, "installer"),
+        (["activate", "new", "source", "--rollback-after", "39"], 2, "soak time of 30 s"),
+        (["set", "source", "operations.software_installer='/bin/true'"], 2, "cannot be set"),
+    ):
+        assert expected in satellite.operator.run_command(*arguments, exit_code=exit_code).stderr
+    assert len(satellite.node.read_log_events("node_started")) == 1
+
+
+def test_example_installs_the_flight_package(fleet, tmp_path):
+    satellite, root = Satellite(fleet), tmp_path / "package"
+    command = ["cmake", "--install", REPOSITORY / "build/release", "--component", "flight", "--strip"]
+    subprocess.run([*command, "--prefix", root / "usr"], check=True)
+    (root / "DEBIAN").mkdir(mode=0o755)
+    (root / "DEBIAN/control").write_text("Package: crossflow-flight\nVersion: 1\nArchitecture: all\n")
+    subprocess.run(["dpkg-deb", "-Zgzip", "-z1", "--build", root, tmp_path / "flight.deb"], check=True)
+    satellite.operator.run_command("upload", tmp_path / "flight.deb", "source")
+    satellite.operator.run_command("activate", "flight.deb", "source", "--soak", "0")
+    assert Path(f"/proc/{satellite.get_child_id()}/exe").resolve().is_relative_to(satellite.software)
+    satellite.node.send_files("--wait", "-", input="x")
+
+
+def test_uploads_are_listed_and_removed(fleet):
+    operator = start_commanded_fleet(fleet)
+    path = fleet.directory / "a model"
+    path.write_text("12345")
+    operator.run_command("upload", "--all", path)
+    assert operator.run_json("list-uploads", "source")["output"].endswith("Z 5 a model\n")
+    assert "software_installer" in operator.run_command("activate", path.name, "source", exit_code=2).stderr
+    assert "must not" in operator.run_command("remove-upload", "source/lock", "source", exit_code=2).stderr
+    operator.run_command("remove-upload", path.name, "--all")
+    assert operator.run_command("list-uploads", "--all").stdout.count("has no uploads") == 2
+    assert "no upload" in operator.run_command("remove-upload", path.name, "source", exit_code=5).stderr
+
+
+def test_configuration_keeps_uploads_out_of_the_software(fleet):
+    node = fleet.add_node("source", "satellite")
+    uploads = allow_software(node)
+    operations = node.settings["operations"]
+    for key, path, expected in (
+        ("software_installer", uploads / "install", "overlaps"),
+        ("software_directory", uploads / "software", "overlaps"),
+        ("software_installer", "absent", "not executable"),
+        ("software_directory", "absent", "create it"),
+    ):
+        node.settings["operations"] = operations | {key: path}
+        assert expected in run_crossflow("node", "--check", "-c", node.write_configuration(), exit_code=2).stderr
+
+
+@pytest.mark.skipif(not LAST_RELEASE_BINARY.exists(), reason="needs scripts/build-released.sh")
+def test_satellite_of_the_last_release_joins_a_rollout_and_refuses_what_it_lacks(fleet):
+    source = fleet.add_chain(relay_count=1)
+    source.binary = LAST_RELEASE_BINARY
+    operator = start_commanded_fleet(fleet)
+    operator.run_command("set", "--all", "spool_bytes=7_000_000")
+    assert source.get_report()["spool"]["capacity_bytes"] == 7_000_000
+    for arguments in ["activate", "new", "source"], ["send", "source", "/scene", "-t", "imaging", "--replaces", "old"]:
+        assert "does not have this command" in operator.run_command(*arguments, exit_code=2).stderr

@@ -1,0 +1,72 @@
+"""The sidecar that gives a watched file its priority, product and metadata."""
+
+import json
+
+import pytest
+from local_fleet import run_crossflow, wait_until
+from watching import list_transfers, start_watch, wait_for_entries, wait_for_names, wait_for_watch, write_and_rename
+from watching import write_checksums
+
+METADATA = {"orbit": 7, "site": "Tromsø"}
+SIDECAR = {"priority": "urgent", "product": "order-1", "product_file_count": 2, "metadata": METADATA}
+TEXT = json.dumps(SIDECAR, indent=2, ensure_ascii=False)
+
+
+@pytest.mark.parametrize("encoding", ["utf-8", "utf-8-sig", "utf-16"])
+def test_file_waits_for_its_whole_sidecar_and_carries_its_values(fleet, encoding):
+    source, directory = start_watch(fleet, sidecar=".json", move=True)
+    fleet.start_nodes()
+    write_and_rename(directory / "scene.tif", b"x")
+    assert "waits for its sidecar" in wait_for_entries(source, "waiting", ["scene.tif"])["scene.tif"]
+    (directory / "scene.tif.json").write_text(TEXT[:-1], encoding)
+    wait_until(lambda: "end of input" in wait_for_entries(source, "waiting", ["scene.tif"])["scene.tif"])
+    (directory / "scene.tif.json").write_text(TEXT, encoding, newline="\r\n")
+    wait_until(lambda: not any(directory.iterdir()))
+    (transfer,) = list_transfers(source)
+    assert transfer["priority"] == "urgent"
+    wait_until(lambda: list_transfers(source)[0]["state"] == "acknowledged")
+    release = json.loads(run_crossflow("releases", "list", "--store", fleet.store_directory, "--json").stdout)
+    product = {"crossflow.product": "order-1", "crossflow.product_file_count": "2"}
+    assert release["metadata"] == product | {"orbit": "7", "site": "Tromsø"}
+
+
+def test_invalid_sidecar_keeps_its_file_and_names_the_cause(fleet):
+    source, directory = start_watch(fleet, sidecar=".json", move=True)
+    cases = {
+        "array": ("[]", "expected an object"),
+        "misspelled": ('{"Priority": "bulk"}', '"Priority"'),
+        "twice": ('{"priority": "bulk", "priority": "urgent"}', "twice"),
+        "priority": ('{"priority": "high"}', "high"),
+        "count": ('{"product": "order-1"}', "needs both"),
+        "fraction": ('{"product": "order-1", "product_file_count": 1.5}', "1.5"),
+        "nested": ('{"metadata": {"a": {}}}', '"a"'),
+        "reserved": ('{"metadata": {"crossflow.replaces": "a"}}', "reserved"),
+        "large": (" " * 70_000, "at most"),
+        "deep": ("[" * 30_000 + "]" * 30_000, "expected an object"),
+        "link": (None, "link"),
+    }
+    (fleet.directory / "other.json").write_text("{}")
+    for name, (text, _expected) in cases.items():
+        path = directory / f"{name}.json"
+        path.write_text(text) if text else path.symlink_to(fleet.directory / "other.json")
+        write_and_rename(directory / name, b"x")
+    wait_for_watch(source, directory)
+    reasons = {entry["name"]: entry["reason"] for entry in source.get_report()["watches"][0]["entries"]}
+    for name, (_text, expected) in cases.items():
+        assert expected in reasons[name], reasons[name]
+    assert list_transfers(source) == [] and len(list(directory.iterdir())) == 2 * len(cases)
+
+
+@pytest.mark.parametrize("removes_files", [False, True])
+@pytest.mark.parametrize("completion", ["checksum", "marker"])
+def test_marker_waits_for_a_file_but_not_for_its_sidecar(fleet, completion, removes_files):
+    source, directory = start_watch(fleet, completion, sidecar=".json", move=removes_files)
+    for name in "a", "b":
+        (directory / name).write_text(name)
+    (directory / "a.json").write_text("{}")
+    write_checksums(directory / ".done", "a", "a.json", "b")
+    wait_for_watch(source, directory)
+    assert wait_for_names(source, 1) == ["a"]
+    (directory / "b.json").write_text("{}")
+    assert wait_for_names(source, 3) == [".done", "a", "b"]
+    wait_until(lambda: len(list(directory.iterdir())) == (0 if removes_files else 5))
