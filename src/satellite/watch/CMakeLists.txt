@@ -1,1 +1,1 @@
-crossflow_add_module(watch crossflow_daemon_runtime crossflow_satellite_ids)
+crossflow_add_module(watch crossflow_text crossflow_daemon_runtime crossflow_satellite_ids)
