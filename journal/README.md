@@ -106,6 +106,8 @@ Before [One ledger](one-ledger.md), the ledger consisted of files in the stores.
 
 - [Telemetry, commands and uploads](operations.md)
 - [Commands as data](command-log.md)
+- [Rollouts with canaries](rollouts.md)
+- [Activating software, and adding watches from the ground](software-activation.md)
 - [Spreading policy, revocations and contact plans](fleet-documents.md)
 - [The report and the operations page](pages.md)
 - [Operating a fleet: a new user's trial, and 600 satellites](operator-trial.md)

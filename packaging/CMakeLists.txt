@@ -6,6 +6,7 @@ install(FILES crossflow@.service crossflow-deliver@.service DESTINATION lib/syst
 install(FILES zz-shared-mounts.conf DESTINATION lib/systemd/system/crossflow@.service.d)
 install(FILES zz-shared-mounts.conf DESTINATION lib/systemd/system/crossflow-deliver@.service.d)
 install(FILES 30-crossflow.conf DESTINATION lib/sysctl.d)
+install(PROGRAMS ../examples/install_software.sh DESTINATION lib/crossflow)
 install(DIRECTORY ../tools/scenario_generator DESTINATION share/crossflow/tools PATTERN __pycache__ EXCLUDE)
 install(DIRECTORY ../docs ../examples ../scenarios DESTINATION share/doc/crossflow
         PATTERN __pycache__ EXCLUDE PATTERN *.py EXCLUDE)
@@ -21,6 +22,7 @@ install(FILES ${CMAKE_CURRENT_BINARY_DIR}/crossflow DESTINATION bin ${flight})
 install(FILES crossflow@.service DESTINATION lib/systemd/system ${flight})
 install(FILES zz-shared-mounts.conf DESTINATION lib/systemd/system/crossflow@.service.d ${flight})
 install(FILES 30-crossflow.conf DESTINATION lib/sysctl.d ${flight})
+install(PROGRAMS ../examples/install_software.sh DESTINATION lib/crossflow ${flight})
 install(FILES ../examples/satellite.toml DESTINATION share/doc/crossflow/examples ${flight})
 install(FILES ../LICENSE DESTINATION share/doc/crossflow-flight RENAME copyright ${flight})
 

@@ -1,18 +1,23 @@
 """The activation and the rollback of uploaded software, and the commands for uploads."""
 
 import os
+import shutil
 import signal
 import subprocess
+import sys
 from pathlib import Path
 
 import pytest
+import test_store_permissions
+import unit_filter
 from fleet_operator import Operator, start_commanded_fleet
 from local_fleet import LAST_RELEASE_BINARY, REPOSITORY, run_crossflow, wait_until
 from software_fleet import CRASHING_VERSION, GOOD_VERSION, HANGING_VERSION, allow_software
+from unix_users import needs_other_users, use_service_account
 
 
 class Satellite:
-    def __init__(self, fleet, installer=None):
+    def __init__(self, fleet, installer=None, configure=None):
         self.node = fleet.add_chain()
         self.uploads = allow_software(self.node)
         self.software = self.node.settings["operations"]["software_directory"]
@@ -20,6 +25,8 @@ class Satellite:
             self.node.settings["operations"]["software_installer"] = path = fleet.directory / "installer"
             path.write_text(installer)
             path.chmod(0o700)
+        if configure:
+            configure(self.node)
         fleet.start_nodes()
         self.operator = Operator(fleet)
         self.operator.wait_for_nodes("source")
@@ -139,8 +146,20 @@ def test_refusal_of_the_installer_changes_nothing(fleet):
     assert len(satellite.node.read_log_events("node_started")) == 1
 
 
-def test_example_installs_the_flight_package(fleet, tmp_path):
-    satellite, root = Satellite(fleet), tmp_path / "package"
+@needs_other_users
+@pytest.mark.skipif(not shutil.which("systemd-analyze"), reason="needs systemd")
+def test_example_installs_the_flight_package_under_the_restrictions_of_the_unit(fleet, tmp_path):
+    outgoing = fleet.directory / "outgoing"
+    outgoing.mkdir()
+
+    def restrict_node(node):
+        node.settings["operations"]["watch_directories"] = [outgoing]
+        use_service_account(fleet)
+        outgoing.chmod(0o2770)
+        node.command_prefix[:0] = sys.executable, test_store_permissions.__file__, sys.executable, unit_filter.__file__
+
+    assert subprocess.run([sys.executable, unit_filter.__file__, "chroot", "/", "true"], capture_output=True).returncode
+    satellite, root = Satellite(fleet, configure=restrict_node), tmp_path / "package"
     command = ["cmake", "--install", REPOSITORY / "build/release", "--component", "flight", "--strip"]
     subprocess.run([*command, "--prefix", root / "usr"], check=True)
     (root / "DEBIAN").mkdir(mode=0o755)
@@ -149,6 +168,9 @@ def test_example_installs_the_flight_package(fleet, tmp_path):
     satellite.operator.run_command("upload", tmp_path / "flight.deb", "source")
     satellite.operator.run_command("activate", "flight.deb", "source", "--soak", "0")
     assert Path(f"/proc/{satellite.get_child_id()}/exe").resolve().is_relative_to(satellite.software)
+    watch = 'watches.a={directory="outgoing/a", tenant="imaging", completion="rename"}'
+    satellite.operator.run_command("set", "source", watch)
+    assert (outgoing / "a").stat().st_mode == outgoing.stat().st_mode
     satellite.node.send_files("--wait", "-", input="x")
 
 
@@ -169,8 +191,10 @@ def test_configuration_keeps_uploads_out_of_the_software(fleet):
     node = fleet.add_node("source", "satellite")
     uploads = allow_software(node)
     operations = node.settings["operations"]
+    node.settings["watch"] = [{"directory": "outgoing", "tenant": "imaging", "completion": "rename"}]
     for key, path, expected in (
         ("software_installer", uploads / "install", "overlaps"),
+        ("software_installer", "outgoing/install", "overlaps"),
         ("software_directory", uploads / "software", "overlaps"),
         ("software_installer", "absent", "not executable"),
         ("software_directory", "absent", "create it"),

@@ -16,8 +16,8 @@ site = test_tenant_delivery.site
 # Any other setting needs a check against systemd.exec(5), because many imply a mount namespace.
 SETTINGS_WITHOUT_MOUNTS = set("""
     AmbientCapabilities CapabilityBoundingSet DevicePolicy Environment EnvironmentFile ExecReload ExecStart Group
-    LimitCORE LockPersonality MemoryDenyWriteExecute NoNewPrivileges ProtectClock ProtectHostname RemoveIPC Restart
-    RestartSec RestrictAddressFamilies RestrictNamespaces RestrictRealtime RestrictSUIDSGID RuntimeDirectory
+    KillMode LimitCORE LockPersonality MemoryDenyWriteExecute NoNewPrivileges ProtectClock ProtectHostname RemoveIPC
+    Restart RestartSec RestrictAddressFamilies RestrictNamespaces RestrictRealtime RestrictSUIDSGID RuntimeDirectory
     RuntimeDirectoryMode RuntimeDirectoryPreserve StateDirectory StateDirectoryMode SystemCallArchitectures
     SystemCallErrorNumber SystemCallFilter Type UMask User WorkingDirectory""".split())
 

@@ -7,8 +7,8 @@ from local_fleet import run_crossflow, wait_until
 from watching import list_transfers, start_watch, wait_for_entries, wait_for_names, wait_for_watch, write_and_rename
 from watching import write_checksums
 
-METADATA = {"orbit": 7, "site": "Tromsø"}
-SIDECAR = {"priority": "urgent", "product": "order-1", "product_file_count": 2, "metadata": METADATA}
+METADATA = {"orbit": 7, "site": "Tromsø", "cloud_cover": None}
+SIDECAR = {"priority": "urgent", "product": "order-1", "product_file_count": 2.0, "metadata": METADATA}
 TEXT = json.dumps(SIDECAR, indent=2, ensure_ascii=False)
 
 
@@ -40,6 +40,7 @@ def test_invalid_sidecar_keeps_its_file_and_names_the_cause(fleet):
         "count": ('{"product": "order-1"}', "needs both"),
         "fraction": ('{"product": "order-1", "product_file_count": 1.5}', "1.5"),
         "nested": ('{"metadata": {"a": {}}}', '"a"'),
+        "inexact": ('{"metadata": {"a": 123456789012345678901}}', "quotes"),
         "reserved": ('{"metadata": {"crossflow.replaces": "a"}}', "reserved"),
         "large": (" " * 70_000, "at most"),
         "deep": ("[" * 30_000 + "]" * 30_000, "expected an object"),

@@ -5,6 +5,7 @@
 #include "daemon/process/daemon.hpp"
 #include "ground/delivery/store_access.hpp"
 #include "ground/service/ground_services.hpp"
+#include "ground/service/store_locations.hpp"
 #include "satellite/service/satellite_service.hpp"
 #include "testbed/baselines/baselines.hpp"
 #include "testbed/emulated_network/link_emulation.hpp"
@@ -23,7 +24,8 @@ int main(int argument_count, char** arguments) {
                                                        {Role::Station, open_station_service},
                                                        {Role::Ground, open_observed_ground_service}},
                                     .network_driver = *emulation,
-                                    .baselines = &kBaselines};
+                                    .baselines = &kBaselines,
+                                    .check_stores = check_store_count};
 
   return run_command_line("crossflow", argument_count, arguments, [&](CLI::App& app, int& exit_code) {
     add_node_commands(app, exit_code, components);

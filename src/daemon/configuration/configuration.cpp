@@ -137,14 +137,14 @@ void read_operations(ConfigurationTable& table, NodeConfiguration& configuration
     settings.watch_directories.push_back(table.resolve_path(directory));
   if (table.has_key("software_installer") || table.has_key("software_directory"))
     table.require_keys({"software_installer", "software_directory", "upload_directory"});
-  settings.software_installer = table.get_path("software_installer").value_or("");
-  const auto read_directory = [&](std::string_view key) {
+  const auto read_separate_path = [&](std::string_view key) {
     std::optional<std::string> path = table.get_path(key);
     if (path) reject_overlap(table, key, *path, configuration);
     return path;
   };
-  settings.upload_directory = read_directory("upload_directory");
-  settings.software_directory = read_directory("software_directory").value_or("");
+  settings.software_installer = read_separate_path("software_installer").value_or("");
+  settings.upload_directory = read_separate_path("upload_directory");
+  settings.software_directory = read_separate_path("software_directory").value_or("");
 }
 
 Result<CompletionMode> parse_completion(std::string_view text) {

@@ -1,6 +1,7 @@
 #include "daemon/process/change_supervisor.hpp"
 
 #include <fcntl.h>
+#include <sched.h>
 #include <sys/stat.h>
 
 #include "base/file_system/file_system.hpp"
@@ -55,13 +56,21 @@ Result<> prepare_added_watch(const WatchSettings& watch) {
   RETURN_IF_ERROR(watch.check_ignore_patterns());
   ASSIGN_OR_RETURN(const std::filesystem::path path, watch.resolve_directory());
   ASSIGN_OR_RETURN(const FileDescriptor parent, open_canonical_directory(path.parent_path()));
-  if (struct stat status{};
-      fstat(parent.get(), &status) == 0 && mkdirat(parent.get(), path.filename().c_str(), S_IRWXU) == 0) {
-    fchmodat(parent.get(), path.filename().c_str(), status.st_mode & ALLPERMS, AT_SYMLINK_NOFOLLOW);
-    std::ignore = get_posix_file_system().sync_directory(path.parent_path());
-  } else if (errno != EEXIST) {
-    return make_errno_error(ErrorCode::InvalidArgument, "cannot create the watched directory {}", watch.directory);
-  }
+  Result<> created;
+  // A chmod would clear the inherited set-group-ID bit, which the packaged service may not set. So this thread gets its
+  // own umask.
+  std::jthread([&] {
+    struct stat status{};
+    if (unshare(CLONE_FS) == 0) umask(0);
+    if (fstat(parent.get(), &status) != 0 ||
+        mkdirat(parent.get(), path.filename().c_str(), status.st_mode & (ACCESSPERMS | S_ISVTX)) != 0) {
+      if (errno != EEXIST)
+        created =
+            make_errno_error(ErrorCode::InvalidArgument, "cannot create the watched directory {}", watch.directory);
+    }
+  }).join();
+  RETURN_IF_ERROR(created);
+  RETURN_IF_ERROR(get_posix_file_system().sync_directory(path.parent_path()));
   if (open_canonical_directory(path)) return {};
   return make_error(ErrorCode::InvalidArgument, "{} is not a directory", watch.directory);
 }

@@ -417,6 +417,7 @@ Result<std::string> check_daemon_configuration(const std::filesystem::path& conf
   ASSIGN_OR_RETURN(const std::unique_ptr<Credentials> credentials, load_node_credentials(configuration));
   RETURN_IF_ERROR(check_supported(configuration, credentials->get_identity().role, components));
   RETURN_IF_ERROR(check_configured_resources(configuration));
+  if (components.check_stores != nullptr) RETURN_IF_ERROR(components.check_stores(configuration));
   const NodeIdentity& identity = credentials->get_identity();
   std::string warnings;
   for (const WatchSettings& watch : configuration.watches) {

@@ -15,13 +15,14 @@ namespace crossflow {
 struct DaemonComponents {
   std::map<Role, RoleFactory> role_factories;
   NetworkDriver& network_driver = udp_driver;
-  const Baselines* baselines = nullptr;  ///< If null, every baseline is refused.
+  const Baselines* baselines = nullptr;                          ///< If null, every baseline is refused.
+  Result<> (*check_stores)(const NodeConfiguration&) = nullptr;  ///< For check_daemon_configuration().
 };
 
 /// Runs until SIGTERM or SIGINT. Call it before the process has other threads, because it sets the signal mask.
 Result<> run_daemon(const std::filesystem::path& configuration_path, const DaemonComponents& components);
 
-/// Validates the configuration and the keys, and returns a description of the node. Creates and opens nothing.
+/// Validates the configuration and the keys, and returns a description of the node. Creates nothing.
 Result<std::string> check_daemon_configuration(const std::filesystem::path& configuration_path,
                                                const DaemonComponents& components);
 

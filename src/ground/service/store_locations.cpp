@@ -80,4 +80,17 @@ Result<GroundStores> configure_stores(const NodeConfiguration& configuration) {
   return stores;
 }
 
+Result<> check_store_count(const NodeConfiguration& configuration) {
+  const std::size_t count = configuration.store.locations.size();
+  if (count < 2 || !get_posix_file_system().has_path(configuration.state_directory + "/fleet").value_or(false))
+    return {};
+  ASSIGN_OR_RETURN(const GroundStores stores, configure_stores(configuration));
+  if (stores.catalog.find_database) std::ignore = stores.catalog.find_database();
+  const Result<CatalogState> state = read_catalog_state(*stores.catalog.database);
+  if (!state || state->stores.empty() || count <= state->stores.size()) return {};
+  return make_error(ErrorCode::InvalidArgument,
+                    "{}: store.locations has {} entries, but the catalog has {}; use 'crossflow store add' instead",
+                    configuration.path.string(), count, state->stores.size());
+}
+
 }  // namespace crossflow

@@ -1,5 +1,6 @@
 #include "satellite/watch/sidecar.hpp"
 
+#include <cmath>
 #include <nlohmann/json.hpp>
 
 #include "api/common/guarded_file.hpp"
@@ -37,6 +38,12 @@ Result<Json> parse_object(const std::string& text) {
 
 Result<std::string> get_text(const std::string& key, const Json& value) {
   if (value.is_string()) return value.get<std::string>();
+  if (value.is_number_float() && value == std::trunc(value.get<double>())) {
+    const double number = value;
+    constexpr double kMaxExactInteger = 1ULL << 53;
+    if (std::abs(number) <= kMaxExactInteger) return std::to_string(static_cast<std::int64_t>(number));
+    return make_error(ErrorCode::InvalidArgument, "{:?} is too large for an exact number; write it in quotes", key);
+  }
   if (value.is_number() || value.is_boolean()) return value.dump();
   return make_error(ErrorCode::InvalidArgument, "{:?} is a JSON {}, expected a string, a number or a boolean", key,
                     value.type_name());
@@ -50,6 +57,7 @@ Result<Sidecar> parse_sidecar(const std::string& text) {
       for (const auto& [name, item] : value.items()) {
         if (name.starts_with("crossflow."))
           return make_error(ErrorCode::InvalidArgument, "the metadata key {:?} is reserved", name);
+        if (item.is_null()) continue;
         ASSIGN_OR_RETURN(sidecar.metadata[name], get_text(name, item));
       }
     } else if (key == "priority") {
