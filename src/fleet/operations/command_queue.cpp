@@ -494,10 +494,12 @@ OptionalTime CommandQueue::expire_commands(const Destination& destination, TimeP
     const TimePoint expiry_time = clock_.get_clock().to_time_point(signed_expiry_time);
     record.arrival_time = record.arrival_time.value_or(now);
     const Duration lifetime = signed_expiry_time - to_wall_time(record.command.body.issue_time_ms());
-    if (environment_.credentials.is_revoked(record.command.signer.id)) {
-      fail_command(
-          record,
-          {ErrorCode::Unauthenticated, fmt::format("the key of {} has been revoked", record.command.signer.name)}, now);
+    if (environment_.credentials.is_revoked(record.command.signer.id) ||
+        has_retired_signer(environment_.credentials, as_byte_view(record.document))) {
+      fail_command(record,
+                   {ErrorCode::Unauthenticated,
+                    fmt::format("the key of {} has been revoked, or its CA retired", record.command.signer.name)},
+                   now);
     } else if (now >= expiry_time && (clock_.is_confirmed() || now - *record.arrival_time >= lifetime)) {
       // The expiry binds all ground nodes, so this node's wall clock alone must not cause it.
       finish_command(record, CommandState::Expired, now);
