@@ -244,7 +244,8 @@ paths:
         "200":
           description: >-
             `catalog`, and the array `stores`, with `location`, `state` (active, draining, retired or lost),
-            `unresolved_files`, and `id`, `generation` and `fault`, which may be null.
+            `unresolved_files`, and `id`, `generation` and `fault`, which may be null; `copies`, `tenant_copies`, and
+            `degraded_files`, the number of files that lack a copy.
           content: { application/json: { schema: { type: object } } }
         default: { $ref: "#/components/responses/Error" }
     post:
@@ -264,8 +265,18 @@ paths:
         - { name: lost, in: query, description: Give up the files of a store that no node can use., schema: { type: boolean, default: false } }
       responses:
         "200":
-          description: The store's `state`, and while that is draining, its `uploads` and its `releases` by tenant.
+          description: The store's `state`, and while that is draining, its `uploads`, its `copies` and its `releases` by tenant.
           content: { application/json: { schema: { type: object } } }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/stores/copies:
+    post:
+      operationId: setCopyCount
+      summary: Set in how many stores each new file is before its receipt.
+      parameters:
+        - { name: count, in: query, required: true, description: A tenant with `default` follows the fleet., schema: { type: string, enum: ["1", "2", default] } }
+        - { name: tenant, in: query, description: Omit it for the fleet., schema: { type: string } }
+      responses:
+        "200": { description: "`tenant` and `copies`, which may be null.", content: { application/json: { schema: { type: object } } } }
         default: { $ref: "#/components/responses/Error" }
   /v1/stores/losses:
     get:
@@ -287,6 +298,7 @@ paths:
       parameters:
         - { name: index, in: query, description: Only the store with this index., schema: { type: integer, minimum: 0 } }
         - { name: create, in: query, description: Also accept an empty store., schema: { type: boolean, default: false } }
+        - { name: lost, in: query, description: The index of a store that is gone for good., schema: { type: integer, minimum: 0 } }
       responses:
         "200":
           description: The array `adopted`, with the locations that have a new identity.
@@ -714,6 +726,7 @@ components:
         location: { type: string }
         loss: { enum: [unresolved, lost, missing] }
         store_retired: { type: boolean }
+        copies: { type: array, description: "The `store` and `path` of each further copy.", items: { type: object } }
     FleetNode:
       type: object
       properties:

@@ -20,6 +20,9 @@ struct StoreOptions {
   std::optional<std::size_t> index;
   bool may_create = false;
   bool is_lost = false;
+  std::optional<std::size_t> lost_index;
+  std::string copy_count;
+  std::optional<std::string> tenant;
   std::string location;
   std::string outcome;
   std::vector<std::string> files;
@@ -37,7 +40,15 @@ Result<std::string> show_stores(const StoreOptions& options) {
   ASSIGN_OR_RETURN(std::string response, HttpClient(options.fleet.socket_path, kTimeout).send_get("/v1/stores"));
   if (options.fleet.prints_json) return response;
   ASSIGN_OR_RETURN(const Json stores, parse_array_field(response, "stores"));
-  std::string output = fmt::format("catalog: {}\n", Json::parse(response).value("catalog", ""));
+  const Json answer = Json::parse(response);
+  std::string output = fmt::format("catalog: {}\n", answer.value("catalog", ""));
+  std::string counts;
+  for (const Json tenants = answer.value("tenant_copies", Json::object());
+       const auto& [tenant, count] : tenants.items())
+    counts += fmt::format(", {} for {}", count.dump(), tenant);
+  if (const auto degraded_count = answer.value("degraded_files", std::uint64_t{0});
+      answer.value("copies", 1) > 1 || !counts.empty() || degraded_count > 0)
+    output += fmt::format("copies: {}{}; {} files lack one\n", answer.value("copies", 1), counts, degraded_count);
   for (std::size_t index = 0; index < stores.size(); ++index) {
     const Json& store = stores[index];
     std::string state = "opening";
@@ -71,6 +82,7 @@ Result<std::string> retire_store(const StoreOptions& options) {
     std::string counts;
     for (const auto& [tenant, count] : answer.at("releases").items())
       counts += fmt::format("{} files of {}, ", count.dump(), tenant);
+    if (answer.at("copies") != 0) counts += fmt::format("{} copies that are moving, ", answer.at("copies").dump());
     return make_error(
         ErrorCode::Unavailable,
         "store {} takes no new file, but holds {}{} uploads; repeat the command once they are taken or delivered",
@@ -79,6 +91,18 @@ Result<std::string> retire_store(const StoreOptions& options) {
   if (options.fleet.prints_json) return "";
   return fmt::format("Store {} is {}\n", *options.index,
                      answer.at("state") == "lost" ? "given up; 'crossflow store lost' lists its files" : "retired");
+}
+
+Result<std::string> set_copy_count(const StoreOptions& options) {
+  std::string target = "/v1/stores/copies?count=" + encode_url_component(options.copy_count);
+  if (options.tenant) target += "&tenant=" + encode_url_component(*options.tenant);
+  ASSIGN_OR_RETURN(std::string response, HttpClient(options.fleet.socket_path, kTimeout).send_post(target));
+  if (options.fleet.prints_json) return response;
+  const std::string& count = options.copy_count;
+  return fmt::format("New files of {} get {}\n", options.tenant.value_or("the fleet"),
+                     count == "default" ? "the fleet's number of copies"
+                     : count == "1"     ? "1 copy"
+                                        : count + " copies");
 }
 
 /// Prints the lost files if `prints_files`, and what is unknown in any case. Returns the number of files.
@@ -115,10 +139,11 @@ Result<std::string> list_losses(const StoreOptions& options) {
 Result<std::string> adopt_stores(const StoreOptions& options) {
   std::string target = fmt::format("/v1/stores/adopt?create={}", options.may_create);
   if (options.index) target += fmt::format("&index={}", *options.index);
+  if (options.lost_index) target += fmt::format("&lost={}", *options.lost_index);
   ASSIGN_OR_RETURN(std::string response, HttpClient(options.fleet.socket_path, kTimeout).send_post(target));
   if (options.fleet.prints_json) return response;
   ASSIGN_OR_RETURN(const Json locations, parse_array_field(response, "adopted"));
-  if (locations.empty()) return "No store needs an adoption.\n";
+  if (locations.empty() && !options.lost_index) return "No store needs an adoption.\n";
   std::string output;
   for (const Json& location : locations) output += fmt::format("Adopted {}\n", location.get<std::string>());
   if (const std::size_t count = report_losses(options, /*prints_files=*/false).value_or(0); count > 0)
@@ -184,10 +209,16 @@ void add_store_commands(CLI::App& app, int& exit_code) {
       add_command("retire", "Stop new files to a store, and retire it once it is empty", retire_store);
   retire->add_option("index", options->index, "The store's number in 'show'")->required();
   retire->add_flag("--lost", options->is_lost, "Give up the files of a store that is gone for good");
+  CLI::App* const copies =
+      add_command("copies", "Set in how many stores each new file is before its receipt", set_copy_count);
+  copies->add_option("count", options->copy_count, "1 or 2; 'default' lets a tenant follow the fleet again")
+      ->required();
+  copies->add_option("--tenant", options->tenant, "Only for this tenant");
   add_command("lost", "List the releases that a restored or lost store lacks", list_losses);
   CLI::App* const adopt = add_command("adopt", "Make a restored, incomplete or new store the fleet's", adopt_stores);
   adopt->add_option("--index", options->index, "Only the store with this number in 'show'");
   adopt->add_flag("--create", options->may_create, "Also accept a new, empty store");
+  adopt->add_option("--lost", options->lost_index, "Give up the store with this number, which is gone for good");
   add_command("skip", "State that the catalog has lost nothing, so that it need not wait for failed stores",
               skip_stores);
   CLI::App* const resolve = add_command(

@@ -2,18 +2,20 @@
 #include <thread>
 
 #include "ground/catalog/archives.hpp"
+#include "ground/catalog/copy_rows.hpp"
 #include "ground/catalog/recovery.hpp"
 #include "ground/catalog/session_closer.hpp"
 
 namespace crossflow {
 
-auto Recovery::read_epoch_records(const CatalogState& state) -> Result<RecordedStores> {
-  RecordedStores recorded{.rows = state.stores};
+auto Recovery::read_epoch_records(const CatalogState& state, std::optional<std::size_t> lost_index)
+    -> Result<RecordedStores> {
+  RecordedStores recorded{.rows = state.stores, .copy_counts = state.copy_counts};
   locations_.set_stores(recorded.rows);
   std::uint64_t epoch = state.epoch;
   std::vector<Result<std::optional<EpochRecord>>> results;
   const auto is_in_service = [&](std::size_t index) {
-    return index >= recorded.rows.size() || recorded.rows[index].is_in_service();
+    return index != lost_index && (index >= recorded.rows.size() || recorded.rows[index].is_in_service());
   };
   for (std::size_t index = 0; index < locations_.size(); ++index) {
     const auto& record =
@@ -24,6 +26,7 @@ auto Recovery::read_epoch_records(const CatalogState& state) -> Result<RecordedS
       continue;  // It belongs to another fleet.
     // The latest record tells which stores have been added or retired.
     epoch = (*record)->epoch;
+    recorded.copy_counts = (*record)->copy_counts;
     recorded.rows.resize(std::max(recorded.rows.size(), (*record)->stores.size()));
     std::ranges::copy((*record)->stores, recorded.rows.begin());
     locations_.set_stores(recorded.rows);
@@ -35,12 +38,20 @@ auto Recovery::read_epoch_records(const CatalogState& state) -> Result<RecordedS
     }
     recorded.records.push_back(is_in_service(index) ? *results[index] : std::nullopt);
   }
+  if (!lost_index) return recorded;
+  if (*lost_index >= recorded.rows.size())
+    return make_error(ErrorCode::InvalidArgument, "index is {}, but the other stores and the catalog list {} stores",
+                      *lost_index, recorded.rows.size());
+  StoreRow& row = recorded.rows[*lost_index];
+  if (row.is_in_service() && read_latest_epoch_record(*locations_[*lost_index].store).value_or(std::nullopt))
+    return make_error(ErrorCode::Conflict, "store {} works, so omit --lost", row.location);
+  if (row.is_in_service()) row.use = StoreUse::Lost;
   return recorded;
 }
 
 Result<std::vector<std::size_t>> Recovery::adopt_stores(std::optional<std::size_t> store_index, bool may_create,
-                                                        const KnownStores& known, WallTime now,
-                                                        Duration challenge_duration) {
+                                                        std::optional<std::size_t> lost_index, const KnownStores& known,
+                                                        WallTime now, Duration challenge_duration) {
   ASSIGN_OR_RETURN(const CatalogState stored_state, read_state());
   ASSIGN_OR_RETURN(const auto sessions, database_.read_rows({"SELECT 1 FROM sessions LIMIT 1"}));
   // A node without any memory can have created this catalog together with a store in an empty mount point.
@@ -49,7 +60,7 @@ Result<std::vector<std::size_t>> Recovery::adopt_stores(std::optional<std::size_
         return check_identity(known, row.identity).has_value();
       }))
     state = {};
-  ASSIGN_OR_RETURN(const RecordedStores recorded, read_epoch_records(state));
+  ASSIGN_OR_RETURN(const RecordedStores recorded, read_epoch_records(state, lost_index));
   std::uint64_t epoch = stored_state.epoch + 1;
   Statements statements{make_loss_statement()};
   for (const std::optional<EpochRecord>& record : recorded.records) {
@@ -66,7 +77,7 @@ Result<std::vector<std::size_t>> Recovery::adopt_stores(std::optional<std::size_
                           [&](const auto& record) { return record && record->loss_epoch > state.epoch; }))
     statements.push_back(
         {"INSERT INTO cursor_limits SELECT tenant, $1, 0 FROM tenants WHERE TRUE ON CONFLICT DO NOTHING", {epoch}});
-  CatalogState adopted{.epoch = stored_state.epoch};
+  CatalogState adopted{.epoch = stored_state.epoch, .copy_counts = recorded.copy_counts};
   std::vector<std::size_t> faulty_indices;
   std::map<std::size_t, std::string> missing_entries;
   for (std::size_t index = 0; index < locations_.size(); ++index) {
@@ -94,7 +105,11 @@ Result<std::vector<std::size_t>> Recovery::adopt_stores(std::optional<std::size_
       missing_entries[index] = missing_entry;
     }
   }
-  if (faulty_indices.empty()) return faulty_indices;
+  if (lost_index && *lost_index < state.stores.size() && state.stores[*lost_index].is_in_service()) {
+    missing_entries[*lost_index] = "";
+    add_store_loss(*lost_index, statements);
+  }
+  if (missing_entries.empty()) return faulty_indices;
   for (const StoreRow& row : adopted.stores) {
     if (!row.is_in_service())
       statements.push_back(make_archive_move(row.identity.index, find_active_store(adopted).value_or(0)));
@@ -106,6 +121,7 @@ Result<std::vector<std::size_t>> Recovery::adopt_stores(std::optional<std::size_
 
 Result<> Recovery::add_loss_statements(std::size_t store_index, const KnownStores& known, Statements& statements) {
   statements.push_back(make_archive_move(store_index, store_index));
+  statements.push_back(make_copy_invalidation(store_index, /*is_loss=*/true));
   // If the catalog has lost the end of a session too, only the fleet knows of it.
   for (const auto& [identity, heads] : known) {
     if (identity.index != store_index || identity.count != kMaxStoreCount) continue;

@@ -1,5 +1,6 @@
 #include "ground/catalog/archives.hpp"
 
+#include "ground/catalog/copy_rows.hpp"
 #include "ground/catalog/file_rows.hpp"
 #include "ground/catalog/recovery.hpp"
 #include "ground/catalog/session_closer.hpp"
@@ -19,8 +20,9 @@ struct DueSession {
 /// A proposal's number is its file_number, or follows those for a product.
 Result<SealedJournal> read_session(Database& database, const DueSession& session) {
   static const std::string kFileQuery = fmt::format(
-      "SELECT {}, file_number, claim_number, entry_number FROM {} WHERE session_id = $1 AND outcome <> 'lost'"
-      " ORDER BY file_number",
+      "SELECT {}, file_number, claim_number, entry_number, EXISTS (SELECT 1 FROM copies WHERE copies.tenant ="
+      " files.tenant AND copies.file_id = files.file_id AND due_time IS NOT NULL AND copies.claim_number ="
+      " files.claim_number) FROM {} WHERE session_id = $1 AND outcome <> 'lost' ORDER BY file_number",
       kFileColumns, kFileTables);
   const SqlValue id = get_session_id(session.name);
   ASSIGN_OR_RETURN(const StatementResults results,
@@ -42,15 +44,18 @@ Result<SealedJournal> read_session(Database& database, const DueSession& session
     number = row[kFileColumnCount].get_unsigned();
     journal.outcomes[number] =
         file.outcome == FileOutcome::Unresolved ? ProposalOutcome::Unresolved : ProposalOutcome::Won;
-    if (file.is_missing) journal.missing_numbers.insert(number);
+    if (file.lacks_original) journal.missing_numbers.insert(number);
     journal.proposals.push_back({.record = std::move(file.record),
                                  .number = number,
                                  .claim_number = row[kFileColumnCount + 1].get_unsigned(),
-                                 .entry_number = row[kFileColumnCount + 2].get_unsigned()});
+                                 .entry_number = row[kFileColumnCount + 2].get_unsigned(),
+                                 .has_copy = row[kFileColumnCount + 3].get_integer() != 0});
   }
   for (const SqlRow& row : results[1].rows)
     journal.proposals.push_back(
         {.record = {{{row[0].get_text(), row[1].get_text()}}}, .is_product = true, .number = ++number});
+  ASSIGN_OR_RETURN(auto copies, read_session_copies(database, get_session_id(session.name)));
+  for (Proposal& copy : copies) journal.proposals.emplace_back(std::move(copy)).number = ++number;
   for (const SqlRow& row : results[2].rows) journal.gap_keys.insert(row[0].get_text());
   return journal;
 }
@@ -83,8 +88,25 @@ Result<> find_missing_files(Database& database, BlobStore& store, const DueSessi
   return check_store(database, store, session.own_store, latest_entry);
 }
 
-Result<> update_archive(Database& database, BlobStore& store, const CatalogState& state, std::size_t store_index,
-                        const DueSession& session, WallTime now) {
+Result<> mirror_archive(Database& database, const StoreTable& locations, const CatalogState& state,
+                        std::size_t store_index, const SessionName& session) {
+  const std::string key = get_archive_key(session);
+  ASSIGN_OR_RETURN(const auto text, locations[store_index].store->read_record(key));
+  for (const StoreRow& row : state.stores) {
+    if (!text || row.use != StoreUse::Active || row.identity.index == store_index) continue;
+    BlobStore& store = *locations[row.identity.index].store;
+    if (store.read_record(key).value_or(std::nullopt) == text) continue;
+    std::optional<EntryName> latest_entry;
+    RETURN_IF_ERROR(check_store(database, store, row, latest_entry));
+    RETURN_IF_ERROR(store.create_area(std::string(kArchiveArea)));
+    RETURN_IF_ERROR(store.replace_record(key, *text));
+  }
+  return {};
+}
+
+Result<> update_archive(Database& database, const StoreTable& locations, const CatalogState& state,
+                        std::size_t store_index, const DueSession& session, WallTime now) {
+  BlobStore& store = *locations[store_index].store;
   const std::uint64_t id = get_session_id(session.name);
   const Result<bool> is_intact = read_archive(store, session.name).map([](const auto& old) { return old.has_value(); });
   if (!is_intact && is_intact.error().code != ErrorCode::Corrupt) return tl::make_unexpected(is_intact.error());
@@ -99,6 +121,8 @@ Result<> update_archive(Database& database, BlobStore& store, const CatalogState
     RETURN_IF_ERROR(write_in_epoch(database, state.epoch, std::move(insertions)));
     RETURN_IF_ERROR(write_archive(store, session.name, archive));
   }
+  if (!state.copy_counts.empty() && session.own_store.identity.index != store_index)
+    RETURN_IF_ERROR(mirror_archive(database, locations, state, store_index, session.name));
   return write_in_epoch(
       database, state.epoch,
       {{"UPDATE sessions SET archive_time = $2 WHERE session_id = $1 AND archive_store_id = $3"
@@ -108,29 +132,32 @@ Result<> update_archive(Database& database, BlobStore& store, const CatalogState
 
 }  // namespace
 
-Result<std::size_t> update_archives(Database& database, BlobStore& store, const CatalogState& state,
+Result<std::size_t> update_archives(Database& database, const StoreTable& locations, const CatalogState& state,
                                     std::size_t store_index, WallTime now, std::size_t max_count) {
   ASSIGN_OR_RETURN(
       const auto rows,
       database.read_rows(
           {"SELECT node_id, session_id, nonce, store_id, archive_time FROM sessions"
            " WHERE archive_store_id = $1 AND archive_time <= $2 AND state = 'closed'"
+           // An archive omits the copy of a proposal that has not won, so it waits for that outcome.
+           " AND session_id NOT IN (SELECT copies.session_id FROM claims CROSS JOIN copies WHERE copies.tenant ="
+           " claims.tenant AND copies.file_id = claims.file_id AND copies.claim_number = claims.claim_number)"
            " ORDER BY archive_time LIMIT $3",
            {store_index, std::max<std::int64_t>(0, encode_stored_time(now - kScrubInterval)), max_count}}));
   for (const SqlRow& row : rows) {
     if (row[3].get_unsigned() >= state.stores.size())
       return make_error(ErrorCode::Unavailable, "the stores have changed");
     const DueSession session{parse_session_name(row), state.stores[row[3].get_unsigned()], row[4].get_integer()};
-    RETURN_IF_ERROR(update_archive(database, store, state, store_index, session, now));
+    RETURN_IF_ERROR(update_archive(database, locations, state, store_index, session, now));
   }
   return rows.size();
 }
 
-Result<> complete_archives(Database& database, BlobStore& store, const CatalogState& state, std::size_t store_index,
-                           WallTime now) {
+Result<> complete_archives(Database& database, const StoreTable& locations, const CatalogState& state,
+                           std::size_t store_index, WallTime now) {
   constexpr std::size_t kPageSize = 100;
   for (std::size_t count = kPageSize; count == kPageSize;) {
-    ASSIGN_OR_RETURN(count, update_archives(database, store, state, store_index, now, kPageSize));
+    ASSIGN_OR_RETURN(count, update_archives(database, locations, state, store_index, now, kPageSize));
   }
   return {};
 }
@@ -138,7 +165,8 @@ Result<> complete_archives(Database& database, BlobStore& store, const CatalogSt
 Statement make_archive_invalidation(const FileKey& key) {
   return {
       "UPDATE sessions SET archive_time = $3 WHERE archive_time > 0 AND session_id IN"
-      " (SELECT session_id FROM files WHERE tenant = $1 AND file_id = $2 AND outcome <> 'lost')",
+      " (SELECT session_id FROM files WHERE tenant = $1 AND file_id = $2 AND outcome <> 'lost'"
+      " UNION SELECT session_id FROM copies WHERE tenant = $1 AND file_id = $2)",
       {key.tenant, key.file_id, kOutdated}};
 }
 
@@ -151,15 +179,20 @@ Result<LossReport> read_losses(Database& database, std::uint64_t file_number, st
   ASSIGN_OR_RETURN(
       const StatementResults results,
       database.run_read(
-          {{"SELECT files.file_number, tenant, file_id, name, size, satellite, store_id FROM missing_files AS missing"
-            " CROSS JOIN files WHERE files.file_number = missing.file_number AND missing.file_number > $1"
-            " AND outcome <> 'lost' AND entry_number <> 0 ORDER BY missing.file_number LIMIT $2",
+          {{fmt::format(
+                "SELECT files.file_number, tenant, file_id, name, size, satellite, store_id FROM missing_files AS "
+                "missing"
+                " CROSS JOIN files WHERE files.file_number = missing.file_number AND missing.file_number > $1"
+                " AND outcome <> 'lost' AND entry_number <> 0 AND {} IS NULL ORDER BY missing.file_number LIMIT $2",
+                kCopyColumn),
             {file_number, max_count}},
            {"SELECT location, entry_key FROM journal_gaps JOIN stores USING (store_id) ORDER BY 1, 2 LIMIT 10000"},
            {"SELECT 1 FROM stores JOIN sessions USING (store_id) WHERE archive_time = 0"
             " AND (stores.state = 'lost' OR session_id / $1 < adoption_epoch) LIMIT 1",
-            {std::uint64_t{1} << kSessionSequenceBits}}}));
-  LossReport report{.is_complete = results[2].rows.empty()};
+            {std::uint64_t{1} << kSessionSequenceBits}},
+           // The copies of a restored or lost store's files have yet to be checked.
+           {"SELECT 1 FROM copies WHERE due_time = 0 AND state = 'degraded' LIMIT 1"}}));
+  LossReport report{.is_complete = results[2].rows.empty() && results[3].rows.empty()};
   for (const SqlRow& row : results[0].rows) {
     report.files.push_back({row[0].get_unsigned(),
                             {row[1].get_text(), row[2].get_text()},

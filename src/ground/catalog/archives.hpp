@@ -2,18 +2,18 @@
 // damaged record costs a rebuild nothing. It also finds the releases that a restored or lost store lacks.
 #pragma once
 
-#include "ground/catalog/catalog_state.hpp"
-#include "ground/content/blob_store.hpp"
+#include "ground/catalog/store_table.hpp"
 
 namespace crossflow {
 
-/// Writes or checks the due archives of up to `max_count` sessions in `store`, which has passed check_store(). Returns
-/// their number. Blocking. Any number of processes may call it.
-Result<std::size_t> update_archives(Database& database, BlobStore& store, const CatalogState& state,
+/// Writes or checks the due archives of up to `max_count` sessions in a store that has passed check_store(). Returns
+/// their number. Blocking. Any number of processes may call it. While a tenant has two copies, the other active stores
+/// also get the archives of the stores that have left.
+Result<std::size_t> update_archives(Database& database, const StoreTable& locations, const CatalogState& state,
                                     std::size_t store_index, WallTime now, std::size_t max_count);
 /// Repeats update_archives() until no archive is absent or outdated.
-Result<> complete_archives(Database& database, BlobStore& store, const CatalogState& state, std::size_t store_index,
-                           WallTime now);
+Result<> complete_archives(Database& database, const StoreTable& locations, const CatalogState& state,
+                           std::size_t store_index, WallTime now);
 /// Returns a statement that makes update_archives() replace the archive of each session that has a row of `key`.
 Statement make_archive_invalidation(const FileKey& key);
 /// Returns a statement that makes the archives of one store due in another, or again in the same.

@@ -52,6 +52,7 @@ KnownStores CatalogGuard::get_announcement() const {
 CatalogReport CatalogGuard::get_report() const {
   const std::lock_guard lock(mutex_);
   CatalogReport report{.fault = fault_};
+  if (state_) report.copy_counts = state_->copy_counts;
   for (std::size_t index = 0; index < (state_ ? state_->stores.size() : locations_.size()); ++index) {
     const bool is_open = state_ && !is_conflict(slots_[index].fault);
     report.stores.push_back({.location = locations_[index].store->get_location(),
@@ -74,7 +75,8 @@ bool CatalogGuard::is_closed() const {
 }
 
 void CatalogGuard::record_head(const StoreRow& store, const EntryName& entry) {
-  if (entry.number == 0 || store.may_lack_session(get_session_id(entry.session))) return;
+  if (entry.number == 0 || get_session_id(entry.session) == 0 || store.may_lack_session(get_session_id(entry.session)))
+    return;
   const std::lock_guard lock(mutex_);
   if (heads_.contains(store.identity) &&
       merge_known_stores(heads_, {{store.identity, {{entry.session, entry.number}}}}))
@@ -346,7 +348,8 @@ Result<std::vector<std::string>> CatalogGuard::skip_failed_stores() {
   return locations;
 }
 
-Result<std::vector<std::string>> CatalogGuard::adopt_stores(std::optional<std::size_t> store_index, bool may_create) {
+Result<std::vector<std::string>> CatalogGuard::adopt_stores(std::optional<std::size_t> store_index, bool may_create,
+                                                            std::optional<std::size_t> lost_index) {
   WallTime adoption_time;
   const auto adopt = [&](const KnownStores& known, WallTime now) -> Result<std::vector<std::size_t>> {
     adoption_time = now;
@@ -354,8 +357,8 @@ Result<std::vector<std::string>> CatalogGuard::adopt_stores(std::optional<std::s
                                                  ? settings_.migrate_stores(known, /*is_adoption=*/true, may_create)
                                                  : false);
     RETURN_IF_ERROR(prepare_database(known, now, /*is_adoption=*/true));
-    ASSIGN_OR_RETURN(auto indices,
-                     recovery_.adopt_stores(store_index, may_create, known, now, settings_.challenge_duration));
+    ASSIGN_OR_RETURN(auto indices, recovery_.adopt_stores(store_index, may_create, lost_index, known, now,
+                                                          settings_.challenge_duration));
     if (!is_migrated) return indices;
     indices.resize(locations_.size());
     std::iota(indices.begin(), indices.end(), 0);
@@ -366,7 +369,7 @@ Result<std::vector<std::string>> CatalogGuard::adopt_stores(std::optional<std::s
   for (const std::size_t index : indices) {
     RETURN_IF_ERROR(check_store(index));
     ASSIGN_OR_RETURN(const StatePointer state, acquire_state());
-    RETURN_IF_ERROR(complete_archives(database_, *locations_[index].store, *state, index, adoption_time));
+    RETURN_IF_ERROR(complete_archives(database_, locations_, *state, index, adoption_time));
     locations.push_back(locations_[index].store->get_location());
   }
   return locations;
@@ -382,6 +385,12 @@ Result<Retirement> CatalogGuard::retire_store(std::size_t store_index, bool is_l
   return run_change([&](const KnownStores& known, WallTime now) {
     return recovery_.retire_store(store_index, is_lost, known, now, settings_.challenge_duration);
   });
+}
+
+Result<> CatalogGuard::set_copy_count(const std::string& tenant, std::optional<std::uint32_t> count) {
+  RETURN_IF_ERROR(acquire_state());
+  return run_change(
+      [&](const KnownStores& known, WallTime now) { return recovery_.set_copy_count(tenant, count, known, now); });
 }
 
 }  // namespace crossflow

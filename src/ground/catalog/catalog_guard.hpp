@@ -38,6 +38,7 @@ struct CatalogReport {
   /// It stops all stores. For both kinds of fault, Conflict means that a repair or an adoption is needed.
   std::optional<Error> fault;
   std::vector<Store> stores;
+  CopyCounts copy_counts;
 };
 
 /// Thread-safe. It opens the catalog on demand, and a fault lasts until a check succeeds.
@@ -79,12 +80,14 @@ class CatalogGuard {
   /// Also closes this node's earlier sessions in the store.
   Result<> check_store(std::size_t store_index);
   /// As Recovery::adopt_stores(), but returns locations.
-  Result<std::vector<std::string>> adopt_stores(std::optional<std::size_t> store_index, bool may_create);
+  Result<std::vector<std::string>> adopt_stores(std::optional<std::size_t> store_index, bool may_create,
+                                                std::optional<std::size_t> lost_index = std::nullopt);
   /// As Recovery::skip_failed_stores(), but returns locations.
   Result<std::vector<std::string>> skip_failed_stores();
   /// As those of Recovery.
   Result<std::size_t> add_store(const std::string& location);
   Result<Retirement> retire_store(std::size_t store_index, bool is_lost);
+  Result<> set_copy_count(const std::string& tenant, std::optional<std::uint32_t> count);
 
   /// These fail with Unavailable during a fault.
   Result<StatePointer> acquire_state();

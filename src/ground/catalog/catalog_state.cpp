@@ -16,6 +16,15 @@ bool StoreRow::may_lack_session(std::uint64_t session_id) const {
   return get_session_epoch(session_id) < adoption_epoch;
 }
 
+bool CatalogState::needs_second_copy(const std::string& tenant) const {
+  const auto entry = copy_counts.find(copy_counts.contains(tenant) ? tenant : "");
+  return entry != copy_counts.end() && entry->second > 1;
+}
+
+bool needs_second_store(const CopyCounts& copy_counts) {
+  return std::ranges::any_of(copy_counts, [](const auto& entry) { return entry.second > 1; });
+}
+
 std::optional<std::size_t> find_active_store(const CatalogState& state) {
   const auto row = std::ranges::find(state.stores, StoreUse::Active, &StoreRow::use);
   return row == state.stores.end() ? std::nullopt : std::optional(row->identity.index);
@@ -28,7 +37,8 @@ Result<CatalogState> read_catalog_state(Database& database) {
           {{"SELECT epoch, claim_number, incarnation = get_incarnation(), is_recovered,"
             " complete_history_id = get_history_id(), fleet_id FROM catalog_state"},
            {"SELECT store_id, generation, creation_time_ms, identity_id, lineage_id, location, state,"
-            " adoption_epoch, recorded_epoch, imported_epoch, is_challenged FROM stores ORDER BY store_id"}}));
+            " adoption_epoch, recorded_epoch, imported_epoch, is_challenged FROM stores ORDER BY store_id"},
+           {"SELECT tenant, copy_count FROM copy_counts"}}));
   if (results[0].rows.empty()) return make_error(ErrorCode::Corrupt, "the table catalog_state is empty");
   const SqlRow& columns = results[0].rows[0];
   CatalogState state{columns[0].get_unsigned(),     columns[1].get_unsigned(),     columns[2].get_integer() != 0,
@@ -45,6 +55,7 @@ Result<CatalogState> read_catalog_state(Database& database) {
                             row[9].get_unsigned(),
                             row[10].get_integer() != 0});
   }
+  for (const SqlRow& row : results[2].rows) state.copy_counts[row[0].get_text()] = row[1].get_unsigned();
   return state;
 }
 

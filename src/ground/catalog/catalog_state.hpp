@@ -1,6 +1,8 @@
 // The catalog's epoch and its list of stores.
 #pragma once
 
+#include <map>
+
 #include "base/naming/known_stores.hpp"
 #include "ground/database/database.hpp"
 
@@ -34,6 +36,11 @@ struct StoreRow {
   [[nodiscard]] bool may_lack_session(std::uint64_t session_id) const;
 };
 
+/// By tenant. The empty name has the fleet's default. It is not empty once any file has had two copies.
+using CopyCounts = std::map<std::string, std::uint32_t>;
+/// Returns whether the new files of any tenant need a second copy.
+bool needs_second_store(const CopyCounts& copy_counts);
+
 struct CatalogState {
   std::uint64_t epoch = 0;
   std::uint64_t claim_number = 0;
@@ -42,6 +49,9 @@ struct CatalogState {
   bool is_complete = false;  ///< It has lost no claim, so its recovery does not need every store.
   std::string fleet_id;
   std::vector<StoreRow> stores;  ///< By index.
+  CopyCounts copy_counts;
+
+  [[nodiscard]] bool needs_second_copy(const std::string& tenant) const;
 };
 
 /// Returns the index of the first store that takes new files.

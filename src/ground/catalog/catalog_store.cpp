@@ -4,6 +4,7 @@
 
 #include "base/core/field_parser.hpp"
 #include "ground/catalog/archives.hpp"
+#include "ground/catalog/copy_rows.hpp"
 #include "ground/catalog/session_closer.hpp"
 #include "ground/database/schema.hpp"
 
@@ -17,12 +18,13 @@ constexpr int kCollectionDelayFactor = 60;
 constexpr std::size_t kArchivesPerCollection = 64;
 
 /// The columns that follow kFileColumns are the arguments of parse_session_name(), the entry's number, the session's
-/// copy ID, the store's version at the file's last verification, and the file's number.
+/// copy ID, the store's version at the file's last verification, the file's number, and whether it lacks a copy.
 Statement make_file_query(const FileKey& key) {
   static const std::string kQuery = fmt::format(
       "SELECT {}, node_id, files.session_id, nonce, entry_number, copy_id,"
       " COALESCE((SELECT store_version FROM verified_files WHERE verified_files.file_number = files.file_number), ''),"
-      " file_number FROM {} LEFT JOIN sessions"
+      " file_number, EXISTS (SELECT 1 FROM copies WHERE copies.tenant = $1 AND copies.file_id = $2"
+      " AND copies.claim_number = files.claim_number AND copies.state = 'degraded') FROM {} LEFT JOIN sessions"
       " ON sessions.session_id = files.session_id WHERE tenant = $1 AND file_id = $2 AND outcome <> 'lost'",
       kFileColumns, kFileTables);
   return {kQuery, {key.tenant, key.file_id}};
@@ -133,16 +135,41 @@ std::vector<Result<LedgerRecord>> CatalogStore::decide_offers(std::span<Offer> o
   return records;
 }
 
-Result<> CatalogStore::submit_offers(const CatalogState& state, std::size_t store_index,
-                                     std::span<Offer* const> offers) {
+std::optional<CopyBatch> CatalogStore::stage_copies(const CatalogState& state, std::size_t store_index,
+                                                    std::vector<Offer*>& offers) {
+  std::vector<CopySource> requests;
+  Result<std::unique_ptr<File>> source = nullptr;  // An upload is offered alone.
+  for (Offer* offer : offers) {
+    offer->proposal.has_copy = state.needs_second_copy(offer->proposal.record.key.file.tenant);
+    if (!offer->proposal.has_copy) continue;
+    if (offer->blob.upload) source = get_blob_store(store_index).open_upload(*offer->blob.upload);
+    requests.push_back({&offer->proposal, offer->blob.content, source ? source->get() : nullptr});
+  }
+  if (requests.empty()) return std::nullopt;
+  Result<CopyBatch> batch =
+      source.and_then([&](const auto&) { return CopyBatch::stage(guard_, selector_, state, requests, {store_index}); });
+  if (batch) return std::move(*batch);
+  std::erase_if(offers, [&](Offer* offer) {
+    if (offer->proposal.has_copy) offer->fail(batch.error(), /*is_caused_by_store=*/false);
+    return offer->proposal.has_copy;
+  });
+  return std::nullopt;
+}
+
+Result<> CatalogStore::submit_offers(const CatalogState& state, std::size_t store_index, std::vector<Offer*> offers) {
+  std::optional<CopyBatch> copies = stage_copies(state, store_index, offers);
+  if (offers.empty()) return {};
   std::uint64_t byte_count = 0;
   for (const Offer* offer : offers) {
     if (offer->proposal.record.release && !offer->blob.upload) byte_count += offer->proposal.record.release->size;
   }
-  return selector_.measure_write(store_index, byte_count, offers.size(), [&]() -> Result<> {
+  const Result<> result = selector_.measure_write(store_index, byte_count, offers.size(), [&]() -> Result<> {
     const auto session = guard_.acquire_session(state, store_index);
     if (!session) return tl::make_unexpected(guard_.record_store_error(store_index, session.error()));
-    (*session)->decide_offers(offers);
+    // A later epoch can have other copy counts.
+    if (get_session_epoch(get_session_id((*session)->get_name())) != state.epoch)
+      return make_error(ErrorCode::Unavailable, "epoch {} of the catalog has ended", state.epoch);
+    (*session)->decide_offers(offers, [&](auto proposals) { return copies->record_copies(proposals, "stored"); });
     guard_.record_head(state.stores[store_index], {(*session)->get_name(), (*session)->get_head()});
     if ((*session)->is_broken()) guard_.request_check();
     if (std::ranges::any_of(
@@ -150,6 +177,8 @@ Result<> CatalogStore::submit_offers(const CatalogState& state, std::size_t stor
       selector_.record_error(store_index);
     return {};
   });
+  if (copies) copies->discard_unrecorded_copies();
+  return result;
 }
 
 Result<std::optional<LedgerRecord>> CatalogStore::explain_loss(const CatalogState& state, Offer& offer,
@@ -183,6 +212,7 @@ Result<LedgerRecord> CatalogStore::confirm_record(const CatalogState& state, con
   ASSIGN_OR_RETURN(FileRow file, parse_row(row));
   LedgerRecord& record = file.record;
   ASSIGN_OR_RETURN(const bool is_proven, prove_release(state, file, row, /*may_write=*/true));
+  if (may_be_same_file(record.key, key) || !is_proven) RETURN_IF_ERROR(check_copies(file, row, is_proven));
   record.lacks_publication = !is_proven;
   // A cancellation by an operator has no manifest hash.
   const bool is_operator = key.manifest_hash == Digest{};
@@ -199,6 +229,28 @@ Result<LedgerRecord> CatalogStore::confirm_record(const CatalogState& state, con
   return error;
 }
 
+Result<> CatalogStore::check_copies(const FileRow& file, const SqlRow& row, bool is_proven) {
+  const bool is_degraded = row[kFileColumnCount + 7].get_integer() != 0;
+  const bool is_complete = is_proven && file.copies.size() + (file.lacks_original ? 0 : 1) >= 2;
+  if (!file.record.release || (!is_degraded && (file.copies.empty() || is_complete))) return {};
+  const FileKey& key = file.record.key.file;
+  RETURN_IF_ERROR(transactions_.run_write({make_copy_check(key)}));
+  return make_error(ErrorCode::Unavailable, "{}/{} waits for the repair of its second copy", key.tenant, key.file_id);
+}
+
+Result<CopyReport> CatalogStore::repair_copies(WallTime now) {
+  ASSIGN_OR_RETURN(const auto state, guard_.acquire_state());
+  const auto prove_file = [&](const FileKey& key) -> Result<bool> {
+    ASSIGN_OR_RETURN(const auto rows, database_.read_rows(make_file_query(key)));
+    if (rows.empty())
+      return make_error(ErrorCode::Unavailable, "{}/{} has just been resolved", key.tenant, key.file_id);
+    ASSIGN_OR_RETURN(FileRow file, parse_row(rows[0]));
+    file.is_missing = file.lacks_original;  // A copy proves nothing about the original.
+    return prove_release(*state, file, rows[0], /*may_write=*/true);
+  };
+  return CopyRepair(database_, guard_, selector_, *state, prove_file, now).check_due_files();
+}
+
 Result<bool> CatalogStore::prove_release(const CatalogState& state, const FileRow& file, const SqlRow& row,
                                          bool may_write) {
   const LedgerRecord& record = file.record;
@@ -209,7 +261,7 @@ Result<bool> CatalogStore::prove_release(const CatalogState& state, const FileRo
   const bool is_release = file.outcome == FileOutcome::Release;
   if (file.outcome == FileOutcome::Cancel || (is_release && entry.number == 0))
     return guard_.record_head(store, entry), true;
-  if (!store.is_in_service()) return is_release && !file.is_missing;
+  if (!store.is_in_service() || (file.lacks_original && !file.is_missing)) return is_release && !file.is_missing;
   RETURN_IF_ERROR(guard_.get_store_status(record.store_index));
   BlobStore& blob_store = get_blob_store(record.store_index);
   const bool is_journaled = is_release && !store.may_lack_session(get_session_id(entry.session));
@@ -233,7 +285,7 @@ Result<bool> CatalogStore::prove_release(const CatalogState& state, const FileRo
        {"INSERT INTO verified_files VALUES ($1, $2) ON CONFLICT (file_number) DO UPDATE SET store_version = $2",
         {file_number, store_version}},
        {"DELETE FROM missing_files WHERE file_number = $1", {file_number}},
-       is_release && !file.is_missing ? Statement{"SELECT 1"} : make_archive_invalidation(record.key.file)});
+       is_release && !file.lacks_original ? Statement{"SELECT 1"} : make_archive_invalidation(record.key.file)});
   return results ? Result<bool>(true) : make_error(ErrorCode::Unavailable, "{}", results.error().message);
 }
 
@@ -359,9 +411,12 @@ Result<> CatalogStore::cancel_product(const FileKey& product) {
   // those needs a later one. While the catalog recovers, it can lack them.
   ASSIGN_OR_RETURN(
       const StatementResults results,
-      database_.run_read({{"SELECT 1 FROM catalog_state WHERE is_recovered = 1 AND incarnation = get_incarnation()"},
-                          {"SELECT DISTINCT file_id FROM claims WHERE tenant = $1 AND product = $2",
-                           {product.tenant, product.file_id}}}));
+      database_.run_read(
+          {{"SELECT 1 FROM catalog_state WHERE is_recovered = 1 AND incarnation = get_incarnation()"},
+           {"SELECT file_id FROM claims WHERE tenant = $1 AND product = $2 UNION SELECT file_id FROM copies"
+            " WHERE tenant = $1 AND product = $2 AND product <> '' AND NOT EXISTS (SELECT 1 FROM files"
+            " WHERE tenant = $1 AND files.file_id = copies.file_id AND outcome <> 'lost')",
+            {product.tenant, product.file_id}}}));
   if (results[0].rows.empty()) return make_error(ErrorCode::Unavailable, "the catalog is recovering");
   for (const SqlRow& row : results[1].rows) RETURN_IF_ERROR(cancel_file({{product.tenant, row[0].get_text()}}));
   return {};
@@ -422,7 +477,7 @@ Result<std::size_t> CatalogStore::collect_store(const CatalogState& state, std::
   for (const std::string& name : names)
     RETURN_IF_ERROR(store.remove_record(fmt::format("{}/{}", kTemporaryArea, name)));
   ASSIGN_OR_RETURN(const std::size_t upload_count, uploads_.collect_uploads(store_index, now));
-  RETURN_IF_ERROR(update_archives(database_, store, state, store_index, now, kArchivesPerCollection));
+  RETURN_IF_ERROR(update_archives(database_, guard_.get_locations(), state, store_index, now, kArchivesPerCollection));
   return count + upload_count;
 }
 
@@ -438,8 +493,8 @@ Result<> CatalogStore::resolve_publication(const FileKey& key, std::optional<boo
   ASSIGN_OR_RETURN(const auto state, guard_.acquire_state());
   if (was_published) {
     ASSIGN_OR_RETURN(const auto rows, database_.read_rows(make_file_query(key)));
-    ASSIGN_OR_RETURN(const bool is_missing, rows.empty() ? false : parse_row(rows[0]).map([](const FileRow& file) {
-      return file.is_missing;
+    ASSIGN_OR_RETURN(const bool is_missing, rows.empty() ? false : parse_row(rows[0]).map([&](const FileRow& file) {
+      return *was_published ? file.lacks_original : file.is_missing;
     }));
     ASSIGN_OR_RETURN(
         const StatementResults results,
@@ -448,7 +503,8 @@ Result<> CatalogStore::resolve_publication(const FileKey& key, std::optional<boo
                                   " AND outcome <> 'lost' AND (outcome = 'unresolved' OR file_number = $4)",
                                   {key.tenant, key.file_id, *was_published ? "release" : "lost",
                                    is_missing ? rows[0][kFileColumnCount + 6] : SqlValue(0)}},
-                                 make_late_release_insertion(key)}));
+                                 make_late_release_insertion(key),
+                                 make_copy_check(key)}));
     if (results[1].changed_row_count == 0)
       return make_error(ErrorCode::Conflict, "{}/{} has no unresolved publication", key.tenant, key.file_id);
   }
@@ -473,12 +529,20 @@ Result<> CatalogStore::probe_write_access(std::uint64_t byte_count) {
   }
   Result<> result;
   StoreIndices excluded;
+  // Otherwise the files that need a second store are retried, and the others go on.
+  const bool needs_two_stores =
+      state->needs_second_copy("") &&
+      std::ranges::all_of(state->copy_counts, [](const auto& entry) { return entry.second > 1; });
+  bool has_working_store = false;
   while (const std::optional<std::size_t> index = selector_.choose_store(excluded)) {
-    result = probe_store(*index, byte_count);
-    if (result) break;
     excluded.insert(*index);
+    const Result<> probe = probe_store(*index, byte_count);
+    if (!probe) result = probe;
+    if (probe && (!needs_two_stores || std::exchange(has_working_store, true))) return {};
   }
-  return result;
+  if (!has_working_store) return result;
+  return make_error(result ? ErrorCode::Unavailable : result.error().code,
+                    "files need two copies, but only one store works{}", result ? "" : ": " + result.error().message);
 }
 
 Result<> CatalogStore::probe_store(std::size_t store_index, std::uint64_t byte_count) {

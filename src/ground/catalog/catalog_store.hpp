@@ -2,8 +2,7 @@
 // locations itself (docs/durability.md).
 #pragma once
 
-#include "ground/catalog/catalog_guard.hpp"
-#include "ground/catalog/file_rows.hpp"
+#include "ground/catalog/copy_repair.hpp"
 #include "ground/catalog/uploads.hpp"
 
 namespace crossflow {
@@ -18,6 +17,8 @@ class CatalogStore final : public DeliveryStore {
   Result<> cancel_product(const FileKey& product);
   /// Returns the record of `key`, unless it is a release that would get no receipt. Writes nothing.
   Result<std::optional<LedgerRecord>> read_proven_record(const FileKey& key);
+  /// Calls CopyRepair::check_due_files(). Call it every few seconds while CatalogReport::copy_counts is not empty.
+  Result<CopyReport> repair_copies(WallTime now);
 
   std::vector<Result<LedgerRecord>> release_files(std::span<const WholeFile> files) override;
   Result<DeliveryStatus> write_segment(const StagedFile& file, std::uint32_t index, const Digest& hash,
@@ -56,7 +57,10 @@ class CatalogStore final : public DeliveryStore {
   /// Returns the record of each offer's file ID. They go to the store `store_index`, or else to any that takes them.
   std::vector<Result<LedgerRecord>> decide_offers(std::span<Offer> offers, std::optional<std::size_t> store_index);
   /// Returns the error of an offer that must not be repeated in this store.
-  Result<> submit_offers(const CatalogState& state, std::size_t store_index, std::span<Offer* const> offers);
+  Result<> submit_offers(const CatalogState& state, std::size_t store_index, std::vector<Offer*> offers);
+  /// Stages the second copies that `offers` need. If that fails, it fails those offers, and removes them from the list.
+  std::optional<CopyBatch> stage_copies(const CatalogState& state, std::size_t store_index,
+                                        std::vector<Offer*>& offers);
   /// Returns the record that has taken the file ID of `offer`, or nullopt if the offer should be repeated.
   Result<std::optional<LedgerRecord>> explain_loss(const CatalogState& state, Offer& offer,
                                                    std::span<const StatementResult> results);
@@ -64,6 +68,8 @@ class CatalogStore final : public DeliveryStore {
   Result<LedgerRecord> confirm_record(const CatalogState& state, const DeliveryKey& key, const SqlRow& row);
   /// Returns whether the release in `row` is or was in its tenant's reach. `may_write` records the result of a hash.
   Result<bool> prove_release(const CatalogState& state, const FileRow& file, const SqlRow& row, bool may_write);
+  /// Fails with Unavailable while the release in `row` has fewer copies than it should.
+  Result<> check_copies(const FileRow& file, const SqlRow& row, bool is_proven);
   Result<bool> has_intact_release(const LedgerRecord& record);
   Result<FileRow> parse_row(const SqlRow& row) const;
   Result<> probe_store(std::size_t store_index, std::uint64_t byte_count);

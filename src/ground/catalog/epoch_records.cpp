@@ -29,6 +29,7 @@ std::string encode_epoch_record(const EpochRecord& record) {
   message.set_nonce(record.nonce);
   message.set_loss_epoch(record.loss_epoch);
   message.set_store_index(record.store_index);
+  message.mutable_copy_counts()->insert(record.copy_counts.begin(), record.copy_counts.end());
   for (const StoreRow& row : record.stores) {
     journal::Store& store = *message.add_stores();
     store.set_location(row.location);
@@ -71,7 +72,8 @@ Result<std::optional<EpochRecord>> read_latest_epoch_record(BlobStore& store) {
   EpochRecord record{.epoch = epoch,
                      .nonce = message.nonce(),
                      .store_index = message.store_index(),
-                     .loss_epoch = message.loss_epoch()};
+                     .loss_epoch = message.loss_epoch(),
+                     .copy_counts = {message.copy_counts().begin(), message.copy_counts().end()}};
   record.is_challenged = std::ranges::any_of(
       names, [](const std::string& name) { return fmt::format("{}/{}", kEpochArea, name) == kChallengeKey; });
   for (const journal::Store& row : message.stores()) {

@@ -18,7 +18,8 @@ struct EpochRecord {
   std::vector<StoreRow> stores;
   std::size_t store_index = 0;
   std::uint64_t loss_epoch = 0;  ///< The latest epoch whose recovery may have renumbered the release log.
-  bool is_challenged = false;    ///< Not stored: whether kChallengeKey exists.
+  CopyCounts copy_counts;
+  bool is_challenged = false;  ///< Not stored: whether kChallengeKey exists.
 };
 
 /// Returns false for a location without a store. Fails with UnsupportedFormat for a store without a catalog.

@@ -2,6 +2,7 @@
 
 #include <boost/json.hpp>
 
+#include "base/core/field_parser.hpp"
 #include "base/crypto/sha256.hpp"
 #include "base/naming/product_metadata.hpp"
 
@@ -48,7 +49,15 @@ Result<FileRow> parse_columns(const SqlRow& row) {
     ASSIGN_OR_RETURN(record.cancellation.reason, parse_cancellation_reason(row[17].get_text()));
     return validate_file_key(record.key.file).map([&] { return file; });
   }
-  file.is_missing = row[15].get_integer() != 0;
+  file.lacks_original = row[15].get_integer() != 0;
+  file.is_missing = file.lacks_original && row[19].is_null();
+  for (std::string_view entries = row[19].get_text(); !entries.empty() && !entries.starts_with(',');) {
+    FileCopy copy;
+    take_number(entries, ' ', copy.store_index);
+    copy.attempt_id = take_field(entries, ',');
+    RETURN_IF_ERROR(validate_file_id(copy.attempt_id));
+    if (file.copies.empty() || file.copies[0].attempt_id != copy.attempt_id) file.copies.push_back(std::move(copy));
+  }
   record.attempt_id = row[5].get_text();
   RETURN_IF_ERROR(validate_file_id(record.attempt_id));
   ReleaseInfo& release = record.release.emplace(ReleaseInfo{.name = row[6].get_text(),
@@ -150,6 +159,11 @@ void FileInsertions::add_releases() {
       " FROM {} AND outcome = 'release'",
       kNewFiles);
   statements_.insert(statements_.end(), {{kTenantInsertion}, {kReleaseInsertion}});
+}
+
+Statement make_product_cancellation(const FileKey& product, std::uint64_t session_id) {
+  return {"INSERT INTO cancelled_products VALUES ($1, $2, $3) ON CONFLICT DO NOTHING",
+          {product.tenant, product.file_id, session_id}};
 }
 
 Statement make_late_release_insertion(const FileKey& key) {

@@ -6,15 +6,23 @@
 
 namespace crossflow {
 
+/// At most two copies of a row of `files`, as "STORE ATTEMPT,STORE ATTEMPT". A removed one is empty. NULL without any.
+inline constexpr std::string_view kCopyColumn =
+    " (SELECT MIN(entry) || ',' || MAX(entry) FROM (SELECT CASE own.state WHEN 'removed' THEN ''"
+    " ELSE own.store_id || ' ' || own.attempt_id END AS entry FROM copies AS own WHERE own.tenant = files.tenant"
+    " AND own.file_id = files.file_id AND own.claim_number = files.claim_number AND own.attempt_id <> ''"
+    " AND (own.state = 'removed' OR own.state IN ('stored', 'degraded') AND own.store_id IN"
+    " (SELECT store_id FROM stores WHERE stores.state IN ('active', 'draining')))) AS entries)";
 /// A query is "SELECT kFileColumns[, more] FROM kFileTables ...".
-inline constexpr std::string_view kFileColumns =
+inline const std::string kFileColumns =
     "files.tenant, files.file_id, files.outcome, files.store_id, files.manifest_hash, files.attempt_id, files.name,"
     " files.size, files.sha256, files.satellite, files.accept_time, files.release_time, files.metadata,"
     " files.signature, certificates.certificate,"
     " files.entry_number <> 0 AND (files.store_id IN (SELECT store_id FROM stores WHERE stores.state = 'lost')"
     " OR EXISTS (SELECT 1 FROM missing_files WHERE missing_files.file_number = files.file_number)), files.deadline,"
-    " files.reason, files.product";
-inline constexpr std::size_t kFileColumnCount = 19;
+    " files.reason, files.product," +
+    std::string(kCopyColumn);
+inline constexpr std::size_t kFileColumnCount = 20;
 inline constexpr std::string_view kFileTables =
     "files LEFT JOIN certificates ON certificates.certificate_id = files.certificate_id";
 
@@ -33,10 +41,17 @@ enum class FileOutcome : std::uint8_t {
   Lost         ///< An operator has decided that it has not, so the file ID can have another row.
 };
 
+struct FileCopy {
+  std::size_t store_index = 0;
+  std::string attempt_id;
+};
+
 struct FileRow {
   LedgerRecord record;  ///< Without its path, which BlobStore::get_release_path() gives.
   FileOutcome outcome = FileOutcome::Release;
-  bool is_missing = false;  ///< Its store has lost the content, unless its tenant had taken it.
+  bool lacks_original = false;  ///< Its store has lost the content, unless its tenant had taken it.
+  bool is_missing = false;      ///< It lacks its original, has no copy, and is not known to be taken.
+  std::vector<FileCopy> copies;
 };
 
 /// `row` starts with kFileColumns. Fails with Corrupt.
@@ -70,6 +85,8 @@ class FileInsertions {
   std::map<Bytes, std::int64_t> certificate_ids_;
 };
 
+/// `product.file_id` is the ID of the product.
+Statement make_product_cancellation(const FileKey& product, std::uint64_t session_id);
 /// Returns the statement that lists the row of `key`, which has just changed from unresolved to a release.
 Statement make_late_release_insertion(const FileKey& key);
 

@@ -23,6 +23,12 @@ void encode_proposal(const Proposal& proposal, journal::Entry& entry) {
   output.set_manifest_hash(std::string(as_string_view(record.key.manifest_hash)));
   output.set_is_product(proposal.is_product);
   output.set_entry_number(proposal.entry_number);
+  output.set_is_copied(proposal.has_copy);
+  if (proposal.is_copy()) {
+    output.mutable_copy()->set_attempt_id(proposal.copy_attempt_id);
+    output.mutable_copy()->set_origin_store_index(record.store_index);
+    output.mutable_copy()->set_is_removed(proposal.is_copy_removed);
+  }
   if (!record.release) return output.set_cancellation(encode_cancellation(record.cancellation));
   journal::Release& release = *output.mutable_release();
   release.set_attempt_id(record.attempt_id);
@@ -60,6 +66,13 @@ Result<Proposal> parse_proposal(const journal::Proposal& input, const journal::E
   LedgerRecord& record = proposal.record;
   record.key.file = {input.tenant(), input.file_id()};
   ASSIGN_OR_RETURN(record.key.manifest_hash, to_digest(as_byte_view(input.manifest_hash())));
+  proposal.has_copy = input.is_copied();
+  if (input.has_copy()) {
+    proposal.copy_attempt_id = input.copy().attempt_id();
+    proposal.is_copy_removed = input.copy().is_removed();
+    record.store_index = input.copy().origin_store_index();
+    RETURN_IF_ERROR(validate_file_id(proposal.copy_attempt_id));
+  }
   if (input.has_release()) {
     const journal::Release& release = input.release();
     if (std::cmp_greater_equal(release.certificate_index(), entry.certificates_size()))

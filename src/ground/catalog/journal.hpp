@@ -15,6 +15,8 @@ namespace crossflow {
 using SessionName = HistoryChain;
 
 inline constexpr int kSessionSequenceBits = 32;
+/// An epoch's claim numbers start at the epoch shifted by this.
+inline constexpr int kClaimSequenceBits = 40;
 inline std::uint64_t get_session_id(const SessionName& session) { return session.start_time_ms; }
 inline std::uint64_t get_session_epoch(std::uint64_t session_id) { return session_id >> kSessionSequenceBits; }
 
@@ -25,6 +27,12 @@ struct Proposal {
   std::uint64_t number = 0;
   std::uint64_t claim_number = 0;
   std::uint64_t entry_number = 0;
+  bool has_copy = false;
+  /// Set in the record of a copy, whose record.store_index is the store of the proposal itself.
+  std::string copy_attempt_id;
+  bool is_copy_removed = false;
+
+  [[nodiscard]] bool is_copy() const { return !copy_attempt_id.empty(); }
 };
 
 enum class ProposalOutcome : std::uint8_t { Won, Void, Unresolved };

@@ -231,15 +231,34 @@ Result<> write_snapshot(Database& database, BlobStore& store, std::uint64_t numb
   return {};
 }
 
-/// Makes each row need a backup once a store has left or been adopted, since that may have had the only one.
-Result<> reset_stamps(Database& database, const CatalogState& state) {
-  std::string layout;
+std::size_t count_backup_stores(const CatalogState& state) {
+  return needs_second_store(state.copy_counts) && std::ranges::count(state.stores, StoreUse::Active, &StoreRow::use) > 1
+             ? 2
+             : 1;
+}
+
+std::string describe_layout(const CatalogState& state) {
+  std::string layout = count_backup_stores(state) > 1 ? "two copies;" : "";
   for (const StoreRow& row : state.stores) {
     if (row.use != StoreUse::Active || row.adoption_epoch > 0)
       layout += fmt::format("{} {} {};", row.identity.index, row.use == StoreUse::Active, row.adoption_epoch);
   }
-  ASSIGN_OR_RETURN(const auto rows, database.read_rows({"SELECT 1 FROM backup_state WHERE layout = $1", {layout}}));
-  if (!rows.empty()) return {};
+  return layout;
+}
+
+/// Replaces the layout after a backup that has reached only one of two stores. It differs every 5 minutes.
+std::string describe_degraded_layout(const CatalogState& state, WallTime time) {
+  return fmt::format("{}one copy {}", describe_layout(state), time.time_since_epoch() / 5min);
+}
+
+/// Makes each row need a backup once a store has left or been adopted, since that may have had the only one, and some
+/// minutes after the last backup with too few copies. Returns whether it has done so.
+Result<bool> reset_stamps(Database& database, const CatalogState& state, WallTime now) {
+  const std::string layout = describe_layout(state);
+  ASSIGN_OR_RETURN(const auto rows, database.read_rows({"SELECT 1 FROM backup_state WHERE layout IN ($1, $2, $3)",
+                                                        {layout, describe_degraded_layout(state, now),
+                                                         describe_degraded_layout(state, now - 5min)}}));
+  if (!rows.empty()) return false;
   for (const TableBackup& table : kTables) {
     // In pages, because a transaction holds the lock of all writers.
     for (SqlRow first_key;;) {
@@ -256,11 +275,52 @@ Result<> reset_stamps(Database& database, const CatalogState& state) {
       first_key = results[1].rows[0];
     }
   }
-  return write_in_epoch(database, state.epoch, {{"UPDATE backup_state SET layout = $1", {layout}}});
+  return write_in_epoch(database, state.epoch, {{"UPDATE backup_state SET layout = $1", {layout}}}).map([] {
+    return true;
+  });
 }
 
-Result<bool> write_backup(Database& database, BlobStore& store, const CatalogState& state, const StoreRow& store_row,
-                          WallTime now) {
+/// The records of one pass. Each takes one number.
+struct BackupRecords {
+  std::uint64_t number = 0;
+  bool is_snapshot_new = false;
+  std::string snapshot;
+  std::vector<SqlRow> large_names;
+  std::string changes;  ///< Empty without any.
+};
+
+Result<bool> write_records(Database& database, BlobStore& store, const StoreRow& store_row,
+                           const BackupRecords& records) {
+  std::optional<EntryName> latest_entry;
+  RETURN_IF_ERROR(check_store(database, store, store_row, latest_entry));
+  if (records.is_snapshot_new)
+    RETURN_IF_ERROR(write_snapshot(database, store, records.number, records.snapshot, records.large_names));
+  if (!records.changes.empty()) {
+    const std::string group = fmt::format("{}/{}", kChangeArea, (records.number - 1) >> kGroupShift);
+    RETURN_IF_ERROR(create_areas(store, {kChangeArea, group}));
+    RETURN_IF_ERROR(store.create_record(fmt::format("{}/{}", group, records.number - 1), records.changes));
+  }
+  return check_store(database, store, store_row, latest_entry).map([] { return true; });
+}
+
+/// Calls `call` on the active stores in order, until `count` have succeeded. Fails if none has.
+Result<std::size_t> call_stores(const CatalogState& state, const BackupCaller& call_store, std::size_t count,
+                                const auto& call) {
+  Result<std::size_t> result = make_error(ErrorCode::Unavailable, "no store takes new files");
+  for (const StoreRow& row : state.stores) {
+    if (row.use != StoreUse::Active || row.is_skipped(state.epoch) || result == count) continue;
+    const Result<bool> outcome = call_store(row, [call, row](BlobStore& store) { return call(store, row); });
+    if (outcome) result = result.value_or(0) + 1;
+    if (!outcome && !result)
+      result = make_error(outcome.error().code, "store {}: {}", row.location, outcome.error().message);
+  }
+  return result;
+}
+
+Result<bool> write_backup(const std::shared_ptr<Database>& shared_database, const BackupCaller& call_store,
+                          const CatalogState& state, WallTime now) {
+  Database& database = *shared_database;
+  const std::size_t store_count = count_backup_stores(state);
   Statements queries{
       {fmt::format("SELECT name, body FROM documents WHERE {} AND NOT {} ORDER BY name", kIsSaved, kIsLarge)},
       {fmt::format("SELECT name, length(body) FROM documents WHERE {} AND {} ORDER BY name", kIsSaved, kIsLarge)},
@@ -279,15 +339,24 @@ Result<bool> write_backup(Database& database, BlobStore& store, const CatalogSta
   const auto is_empty = [](const StatementResult& table) { return table.rows.empty(); };
   const std::string snapshot = encode_tables(snapshot_tables);
   const std::string hash = compute_hash(snapshot);
-  ASSIGN_OR_RETURN(const bool has_snapshot,
-                   backup_state[2] == hash
-                       ? store.has_record(fmt::format("{}/{}", kSnapshotArea, backup_state[1].get_unsigned()))
-                       : backup_state[0] == 0 && std::ranges::all_of(snapshot_tables, is_empty));
   const bool has_changes = !std::ranges::all_of(changes, is_empty);
+  const bool is_unused = backup_state[0] == 0 && std::ranges::all_of(snapshot_tables, is_empty);
+  if (is_unused && !has_changes) return false;
+  // No number is taken unless a store works.
+  const auto lacking_count = std::make_shared<std::atomic<std::size_t>>(0);
+  const auto find_snapshot = [=, is_current = backup_state[2] == hash,
+                              key = fmt::format("{}/{}", kSnapshotArea, backup_state[1].get_unsigned())](
+                                 BlobStore& store, const StoreRow& row) -> Result<bool> {
+    if (is_current && store.has_record(key) == true) return true;
+    std::optional<EntryName> latest_entry;
+    return check_store(*shared_database, store, row, latest_entry).map([&] { return ++*lacking_count > 0; });
+  };
+  ASSIGN_OR_RETURN(const std::size_t working_count, call_stores(state, call_store, store_count, find_snapshot));
+  ASSIGN_OR_RETURN(const bool is_reset, working_count == store_count ? reset_stamps(database, state, now) : false);
+  if (is_reset) return write_backup(shared_database, call_store, state, now);
+  const bool has_snapshot = is_unused || *lacking_count == 0;
   if (has_snapshot && !has_changes) return false;
 
-  std::optional<EntryName> latest_entry;
-  RETURN_IF_ERROR(check_store(database, store, store_row, latest_entry));
   // The assertion makes a higher number mean a later read. Each of the two records takes one number.
   const TransactionResult allocation =
       database.run_write({make_epoch_assertion(state.epoch),
@@ -313,16 +382,18 @@ Result<bool> write_backup(Database& database, BlobStore& store, const CatalogSta
     }
   }
   if (!has_snapshot) {
-    RETURN_IF_ERROR(write_snapshot(database, store, number, snapshot, results[LargeNames].rows));
     updates.push_back({"UPDATE backup_state SET snapshot_number = $1, snapshot_hash = $2 WHERE snapshot_number < $1",
                        {number, hash}});
   }
-  if (has_changes) {
-    const std::string group = fmt::format("{}/{}", kChangeArea, (number - 1) >> kGroupShift);
-    RETURN_IF_ERROR(create_areas(store, {kChangeArea, group}));
-    RETURN_IF_ERROR(store.create_record(fmt::format("{}/{}", group, number - 1), encode_tables(changes)));
-  }
-  RETURN_IF_ERROR(check_store(database, store, store_row, latest_entry));
+  const auto records = std::make_shared<const BackupRecords>(BackupRecords{
+      number, !has_snapshot, snapshot, results[LargeNames].rows, has_changes ? encode_tables(changes) : ""});
+  ASSIGN_OR_RETURN(const std::size_t written_count,
+                   call_stores(state, call_store, store_count, [=](BlobStore& store, const StoreRow& row) {
+                     return write_records(*shared_database, store, row, *records);
+                   }));
+  if (has_changes && written_count < store_count)
+    updates.push_back({"UPDATE backup_state SET layout = $2 WHERE layout = $1 OR layout LIKE $1 || 'one copy%'",
+                       {describe_layout(state), describe_degraded_layout(state, now)}});
   return write_in_epoch(database, state.epoch, std::move(updates)).map([&] { return has_more; });
 }
 
@@ -393,20 +464,16 @@ Result<Statements> read_change_statements(const StoredRecord& record) {
 
 }  // namespace
 
+Result<bool> save_operations(const std::shared_ptr<Database>& database, const BackupCaller& call_store, WallTime now) {
+  if (!check_schema(*database)) return false;  // The node reports that.
+  ASSIGN_OR_RETURN(const CatalogState state, read_catalog_state(*database));
+  if (!state.is_recovered || !state.has_same_incarnation) return false;
+  return write_backup(database, call_store, state, now);
+}
+
 Result<bool> OperationsBackup::save_changes(WallTime now) {
   const std::lock_guard lock(mutex_);
-  if (!check_schema(*database_)) return false;  // The node reports that.
-  ASSIGN_OR_RETURN(const CatalogState state, read_catalog_state(*database_));
-  if (!state.is_recovered || !state.has_same_incarnation) return false;
-  RETURN_IF_ERROR(reset_stamps(*database_, state));
-  Result<bool> result = false;
-  for (const StoreRow& row : state.stores) {
-    if (row.use != StoreUse::Active || row.is_skipped(state.epoch)) continue;
-    result = save_to_store(state, row, now);
-    if (result) break;
-    result.error().message = fmt::format("store {}: {}", row.location, result.error().message);
-  }
-  return result;
+  return save_operations(database_, std::bind_front(&OperationsBackup::call_store, this), now);
 }
 
 Result<> OperationsBackup::save_documents() {
@@ -418,7 +485,7 @@ Result<> OperationsBackup::save_documents() {
   return make_error(ErrorCode::Unavailable, "changes remain after {} backups", kMaxTryCount);
 }
 
-Result<bool> OperationsBackup::save_to_store(const CatalogState& state, const StoreRow& row, WallTime now) {
+Result<bool> OperationsBackup::call_store(const StoreRow& row, std::function<Result<bool>(BlobStore&)> call) {
   Target& target = targets_[row.location];
   if (!target.store) {
     ASSIGN_OR_RETURN(target.store, open_blob_store(row.location, {.seed = draw_secure_seed()}));
@@ -426,9 +493,7 @@ Result<bool> OperationsBackup::save_to_store(const CatalogState& state, const St
   const auto timeout = make_error(ErrorCode::Unavailable, "it has not answered for {} s", kStoreTimeout / 1s);
   if (target.call.valid() && target.call.wait_for(0s) != std::future_status::ready) return timeout;
   // A call into a volume that hangs cannot be interrupted.
-  std::packaged_task<Result<bool>()> task([database = database_, store = target.store, state, row, now] {
-    return write_backup(*database, *store, state, row, now);
-  });
+  std::packaged_task<Result<bool>()> task([store = target.store, call = std::move(call)] { return call(*store); });
   target.call = task.get_future();
   std::thread(std::move(task)).detach();
   return target.call.wait_for(kStoreTimeout) == std::future_status::ready ? target.call.get() : timeout;

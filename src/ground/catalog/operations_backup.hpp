@@ -9,12 +9,18 @@
 
 namespace crossflow {
 
+/// Runs a call on the store of a row. The call owns what it uses, so it may outlast a timeout.
+using BackupCaller = std::function<Result<bool>(const StoreRow&, std::function<Result<bool>(BlobStore&)>)>;
+/// As OperationsBackup::save_changes(), but without threads of its own.
+Result<bool> save_operations(const std::shared_ptr<Database>& database, const BackupCaller& call_store, WallTime now);
+
 /// Blocking and thread-safe. Any number of processes may run it.
 class OperationsBackup {
  public:
   explicit OperationsBackup(std::shared_ptr<Database> database) : database_(std::move(database)) {}
 
-  /// Writes the changes since the last backup to the first active store that works. Returns true if more remain.
+  /// Writes the changes since the last backup to the first active store that works, or to the first two while a
+  /// tenant has two copies. Returns true if more remain.
   Result<bool> save_changes(WallTime now);
   /// After a success, a store has the commands and the policy that the recovered catalog had at the call.
   Result<> save_documents();
@@ -25,7 +31,8 @@ class OperationsBackup {
     std::future<Result<bool>> call;  ///< Valid after a timeout, until the call has returned.
   };
 
-  Result<bool> save_to_store(const CatalogState& state, const StoreRow& row, WallTime now);
+  /// Fails if the store has not answered an earlier call, or does not answer `call` in time.
+  Result<bool> call_store(const StoreRow& row, std::function<Result<bool>(BlobStore&)> call);
 
   const std::shared_ptr<Database> database_;
   std::mutex mutex_;                       // Held during a backup.

@@ -4,6 +4,7 @@
 #include <tuple>
 #include <utility>
 
+#include "ground/catalog/copy_rows.hpp"
 #include "ground/catalog/operations_backup.hpp"
 #include "ground/catalog/session_closer.hpp"
 #include "ground/database/schema.hpp"
@@ -11,8 +12,6 @@
 namespace crossflow {
 namespace {
 
-/// An epoch's claim numbers start at the epoch shifted by this.
-constexpr int kClaimSequenceBits = 40;
 constexpr std::size_t kMaxStoreThreadCount = 8;
 /// The recovery of a complete catalog skips a store that needs longer for its epoch record.
 constexpr Duration kProbeTimeout = 3s;
@@ -162,8 +161,8 @@ Result<> record_epoch(Database& database, const CatalogLocation& location, const
           {fmt::format("SELECT nonce, (SELECT {} FROM catalog_state) FROM epochs WHERE epoch = $1", kLossEpochSql),
            {state.epoch}}));
   if (rows.empty()) return make_error(ErrorCode::Unavailable, "the catalog has lost epoch {}", state.epoch);
-  const EpochRecord record{state.epoch, rows[0][0].get_unsigned(), state.stores, store_index,
-                           rows[0][1].get_unsigned()};
+  const EpochRecord record{state.epoch, rows[0][0].get_unsigned(), state.stores,
+                           store_index, rows[0][1].get_unsigned(), state.copy_counts};
   const bool may_create = state.stores[store_index].recorded_epoch == 0;
   RETURN_IF_ERROR(write_epoch_record(*location.store, record, get_catalog_pointer(database, location), may_create));
   return write_in_epoch(database, state.epoch,
@@ -363,6 +362,9 @@ Result<> Recovery::start_epoch(const CatalogState& state, std::uint64_t epoch, S
         " WHERE TRUE ON CONFLICT DO NOTHING",
         {epoch}}});
   for (const StoreRow& row : state.stores) statements.push_back(make_store_update(row));
+  statements.push_back({"DELETE FROM copy_counts"});
+  for (const auto& [tenant, count] : state.copy_counts)
+    statements.push_back({"INSERT INTO copy_counts VALUES ($1, $2)", {tenant, count}});
   const TransactionResult results = database_.run_write(statements);
   if (!results && results.error().code != ErrorCode::Conflict) RETURN_IF_ERROR(results);
   return {};
@@ -379,6 +381,7 @@ Result<> Recovery::finish_epoch(const CatalogState& state, BatchResults results)
   // Only now does the catalog have every claim that can exclude another.
   RETURN_IF_ERROR(run_step(
       [&](std::size_t index) { return close_earlier_sessions(database_, *locations_[index].store, state, index); }));
+  RETURN_IF_ERROR(import_orphaned_copies(database_, locations_, state, results));
   if (!state.is_complete) RETURN_IF_ERROR(restore_operations(database_, locations_, state));
   return write_in_epoch(
       database_, state.epoch,

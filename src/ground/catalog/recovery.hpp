@@ -16,9 +16,10 @@ namespace crossflow {
 struct Retirement {
   StoreUse use = StoreUse::Active;
   std::size_t upload_count = 0;
+  std::size_t copy_count = 0;                         ///< Of the second copies that have yet to move.
   std::map<std::string, std::size_t> release_counts;  ///< By tenant.
 
-  [[nodiscard]] bool is_empty() const { return upload_count == 0 && release_counts.empty(); }
+  [[nodiscard]] bool is_empty() const { return upload_count == 0 && copy_count == 0 && release_counts.empty(); }
 };
 
 struct EntryName {
@@ -55,9 +56,10 @@ class Recovery {
   /// Accepts the catalog and the stores as they are, in a new epoch. Each store that is incomplete or not the fleet's
   /// gets a new identity, which `store_index` allows for only that one. An empty location needs `may_create`. Returns
   /// the indices of the stores that had a fault. Fails if another node shows within `challenge_duration` that it can
-  /// use one of them.
+  /// use one of them. `lost_index` names a store that is gone for good, and is given up.
   Result<std::vector<std::size_t>> adopt_stores(std::optional<std::size_t> store_index, bool may_create,
-                                                const KnownStores& known, WallTime now, Duration challenge_duration);
+                                                std::optional<std::size_t> lost_index, const KnownStores& known,
+                                                WallTime now, Duration challenge_duration);
   /// Starts an epoch whose recovery omits the stores that fail their check, on an operator's word that the catalog has
   /// lost no transaction. Returns their indices.
   Result<std::vector<std::size_t>> skip_failed_stores(const KnownStores& known);
@@ -67,11 +69,16 @@ class Recovery {
   /// running node can use. Idempotent.
   Result<Retirement> retire_store(std::size_t store_index, bool is_lost, const KnownStores& known, WallTime now,
                                   Duration challenge_duration);
+  /// Sets the copy count of the later files of `tenant`, or with an empty name of the fleet. Without `count`, the
+  /// tenant follows the fleet again.
+  Result<> set_copy_count(const std::string& tenant, std::optional<std::uint32_t> count, const KnownStores& known,
+                          WallTime now);
 
  private:
   struct RecordedStores {
     std::vector<StoreRow> rows;  ///< As the catalog or a later epoch record lists them.
     std::vector<std::optional<EpochRecord>> records;
+    CopyCounts copy_counts;
   };
 
   static Statement make_loss_statement();
@@ -80,7 +87,9 @@ class Recovery {
   /// Sets `row` in a new epoch, unless one of `statements` fails, and returns the recovered state.
   Result<CatalogState> change_store(CatalogState state, const StoreRow& row, const KnownStores& known, WallTime now,
                                     Statements statements = {});
-  Result<RecordedStores> read_epoch_records(const CatalogState& state);
+  Result<RecordedStores> read_epoch_records(const CatalogState& state, std::optional<std::size_t> lost_index);
+  /// Gives up the sessions and the copies of a store.
+  static void add_store_loss(std::size_t store_index, Statements& statements);
   /// For a store that gets a new identity.
   Result<> add_loss_statements(std::size_t store_index, const KnownStores& known, Statements& statements);
   Result<CatalogState> read_state();

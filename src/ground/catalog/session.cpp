@@ -47,15 +47,9 @@ std::vector<Blob*> get_blobs(std::span<Offer* const> offers) {
   return blobs;
 }
 
-void fail_offer(Offer& offer, const Error& error, bool is_store_error) {
-  offer.state = State::Failed;
-  offer.error = error;
-  offer.is_store_error = is_store_error;
-}
-
 void fail_claimed_offers(std::span<Offer* const> offers, const Error& error, bool is_store_error) {
   for (Offer* offer : offers) {
-    if (offer->state == State::Claimed) fail_offer(*offer, error, is_store_error);
+    if (offer->state == State::Claimed) offer->fail(error, is_store_error);
   }
 }
 
@@ -94,19 +88,37 @@ Result<std::shared_ptr<WriterSession>> WriterSession::open(TransactionGroup& cat
   return session;
 }
 
-void WriterSession::decide_offers(Offers offers) {
+void WriterSession::assign_number(Proposal& proposal, std::uint64_t number) {
+  proposal.number = number;
+  proposal.entry_number = 0;
+  const std::optional<ReleaseInfo>& release = proposal.record.release;
+  if (!release) return;
+  attribute_bytes_ += release->name.size();
+  for (const auto& entry : release->metadata)
+    attribute_bytes_ += sizeof(entry) + entry.first.size() + entry.second.size();
+}
+
+Result<> WriterSession::journal_copies(std::span<Proposal> copies, Statements statements) {
+  std::vector<Proposal*> proposals;
+  for (Proposal& copy : copies) assign_number(*proposals.emplace_back(&copy), ++proposal_count_);
+  RETURN_IF_ERROR(journal_proposals(proposals));
+  RETURN_IF_ERROR(run_transaction(std::move(statements)));
+  const std::lock_guard lock(mutex_);
+  for (const Proposal& copy : copies) {
+    if (--unsettled_counts_.at(copy.entry_number) == 0) unsettled_counts_.erase(copy.entry_number);
+  }
+  return {};
+}
+
+void WriterSession::decide_offers(Offers offers, const CopyRecorder& record_copies) {
   std::uint64_t number = proposal_count_.fetch_add(offers.size());
   for (Offer* offer : offers) {
     Proposal& proposal = offer->proposal;
     LedgerRecord& record = proposal.record;
     offer->state = State::Claimed;
-    proposal.number = ++number;
-    proposal.entry_number = 0;
+    assign_number(proposal, ++number);
     record.store_index = store_index_;
     if (!record.release) continue;
-    attribute_bytes_ += record.release->name.size();
-    for (const auto& entry : record.release->metadata)
-      attribute_bytes_ += sizeof(entry) + entry.first.size() + entry.second.size();
     const bool is_upload_object = offer->blob.upload && store_.is_remote();
     record.attempt_id = is_upload_object
                             ? offer->blob.upload->id
@@ -115,13 +127,13 @@ void WriterSession::decide_offers(Offers offers) {
     offer->blob.release = &*record.release;
     record.path = store_.get_release_path(offer->blob.attempt, record.release->name);
   }
-  if (const Result<> result = run_steps(offers); !result)
+  if (const Result<> result = run_steps(offers, record_copies); !result)
     fail_claimed_offers(offers, break_session(result.error()), /*is_store_error=*/false);
 }
 
-Result<> WriterSession::run_steps(Offers offers) {
+Result<> WriterSession::run_steps(Offers offers, const CopyRecorder& record_copies) {
   RETURN_IF_ERROR(claim_offers(offers));
-  stage_offers(offers);
+  stage_offers(offers, record_copies);
   std::vector<Proposal*> proposals;
   for (Offer* offer : offers) {
     if (offer->state == State::Claimed) proposals.push_back(&offer->proposal);
@@ -156,8 +168,7 @@ Result<> WriterSession::claim_offers(Offers offers) {
   for (const Offer* offer : offers) {
     const auto& [tenant, file_id] = offer->proposal.record.key.file;
     statements.push_back(offer->proposal.is_product
-                             ? Statement{"INSERT INTO cancelled_products VALUES ($1, $2, $3) ON CONFLICT DO NOTHING",
-                                         {tenant, file_id, get_session_id(name_)}}
+                             ? make_product_cancellation({tenant, file_id}, get_session_id(name_))
                              : Statement{kClaimInsertion,
                                          {get_session_id(name_), offer->proposal.number, tenant, file_id,
                                           get_product_id(offer->proposal.record), offer->proposal.record.attempt_id}});
@@ -172,13 +183,27 @@ Result<> WriterSession::claim_offers(Offers offers) {
   return {};
 }
 
-void WriterSession::stage_offers(Offers offers) {
+void WriterSession::stage_offers(Offers offers, const CopyRecorder& record_copies) {
   const std::vector<Offer*> releases = select_claimed_releases(offers);
-  if (releases.empty()) return;
-  const BatchResults results = store_.stage_blobs(get_blobs(releases));
+  std::vector<const Proposal*> copied_proposals;
+  for (const Offer* offer : offers) {
+    if (offer->state == State::Claimed && offer->proposal.has_copy) copied_proposals.push_back(&offer->proposal);
+  }
+  BatchResults results(releases.size());
+  const auto run_step = [&](std::size_t index) {
+    if (index == 0 && !releases.empty()) results = store_.stage_blobs(get_blobs(releases));
+    return index == 0 ? Result<>() : record_copies(copied_proposals);
+  };
+  const Result<> copy_result = copied_proposals.empty()
+                                   ? run_step(0)
+                                   : run_in_parallel(2, run_step, store_.get_max_caller_count()).get_first_failure();
+  for (Offer* offer : offers) {
+    if (!copy_result && offer->state == State::Claimed && offer->proposal.has_copy)
+      offer->fail(copy_result.error(), /*is_caused_by_store=*/false);
+  }
   for (std::size_t index = 0; index < releases.size(); ++index) {
     if (const Result<>& result = results[index]; !result)
-      fail_offer(*releases[index], result.error(), /*is_store_error=*/result.error().code != ErrorCode::Conflict);
+      releases[index]->fail(result.error(), /*is_caused_by_store=*/result.error().code != ErrorCode::Conflict);
   }
 }
 
@@ -199,7 +224,7 @@ Result<> WriterSession::publish_offers(Offers offers) {
     if (state == BlobState::Published) continue;
     const Error& error = publications[index].error();
     if (state != BlobState::Revoked) return make_error(ErrorCode::Unavailable, "{}", error.message);
-    fail_offer(*pinned[index], error, /*is_store_error=*/false);
+    pinned[index]->fail(error, /*is_caused_by_store=*/false);
   }
   return {};
 }

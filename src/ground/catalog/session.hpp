@@ -23,11 +23,19 @@ struct Offer {
   State state = State::Unclaimed;
   Error error{};                ///< If the state is Failed.
   bool is_store_error = false;  ///< Another store may accept the offer.
+
+  void fail(const Error& cause, bool is_caused_by_store) {
+    state = State::Failed;
+    error = cause;
+    is_store_error = is_caused_by_store;
+  }
 };
 
 /// Blocking and thread-safe. Any process may close it at any time (session_closer.hpp), which only makes calls fail.
 class WriterSession {
  public:
+  using CopyRecorder = std::function<Result<>(std::span<const Proposal* const>)>;
+
   /// Fails with Conflict unless `epoch` is the recovered and current one of both the catalog and the store.
   static Result<std::shared_ptr<WriterSession>> open(TransactionGroup& catalog, BlobStore& store, const StoreRow& row,
                                                      std::uint64_t epoch, NodeId node, std::uint32_t nonce);
@@ -36,7 +44,10 @@ class WriterSession {
       : catalog_(catalog), store_(store), store_index_(store_index), name_(name) {}
 
   /// Leaves no offer in the state Claimed. A failed one may still win, when its session is closed.
-  void decide_offers(std::span<Offer* const> offers);
+  /// `record_copies` gets the claimed proposals with has_copy, and none of them is journaled unless it succeeds.
+  void decide_offers(std::span<Offer* const> offers, const CopyRecorder& record_copies);
+  /// Journals the records of copies, which need no outcome, and then runs `statements`.
+  Result<> journal_copies(std::span<Proposal> copies, Statements statements);
   /// Journals the outcomes that no later batch has carried, and removes their tombstones.
   Result<> flush_outcomes();
   /// Runs `statements` if the session is open, and records its progress. A failure breaks the session.
@@ -44,6 +55,7 @@ class WriterSession {
 
   // These do not block.
   [[nodiscard]] const SessionName& get_name() const { return name_; }
+  std::string draw_copy_attempt_id() { return fmt::format("c{}-{}", get_session_id(name_), ++copy_count_); }
   /// Returns the last entry that both the store and the catalog have.
   [[nodiscard]] std::uint64_t get_head() const { return head_; }
   /// True after an error whose effect is unknown. Only the session's closure can settle its offers then.
@@ -63,9 +75,11 @@ class WriterSession {
     std::optional<Attempt> tombstone;
   };
 
-  Result<> run_steps(Offers offers);
+  Result<> run_steps(Offers offers, const CopyRecorder& record_copies);
   Result<> claim_offers(Offers offers);
-  void stage_offers(Offers offers);
+  void stage_offers(Offers offers, const CopyRecorder& record_copies);
+  /// Counts the proposal towards is_full().
+  void assign_number(Proposal& proposal, std::uint64_t number);
   Result<> publish_offers(Offers offers);
   Result<> finalize_offers(Offers offers);
   Result<> withdraw_offers(Offers offers);
@@ -82,6 +96,7 @@ class WriterSession {
   const SessionName name_;
   GroupCommit<Proposal*> entry_writes_;
   std::atomic<std::uint64_t> proposal_count_ = 0;
+  std::atomic<std::uint64_t> copy_count_ = 0;
   std::atomic<std::uint64_t> attribute_bytes_ = 0;  // The memory of the proposals' names and metadata.
   std::atomic<std::uint64_t> entry_count_ = 0;
   std::atomic<std::uint64_t> head_ = 0;

@@ -1,6 +1,6 @@
 #include "ground/catalog/session_closer.hpp"
 
-#include "ground/catalog/file_rows.hpp"
+#include "ground/catalog/copy_rows.hpp"
 #include "ground/database/schema.hpp"
 
 namespace crossflow {
@@ -16,6 +16,7 @@ constexpr char kClaimImport[] =
 constexpr char kHighestClaimPinning[] =
     "UPDATE claims SET state = 'pinned' WHERE tenant = $1 AND file_id = $2 AND claim_number = $3 AND state = 'active'"
     " AND NOT EXISTS (SELECT 1 FROM claims WHERE tenant = $1 AND file_id = $2 AND claim_number > $3)"
+    " AND NOT EXISTS (SELECT 1 FROM copies WHERE tenant = $1 AND file_id = $2 AND claim_number > $3)"
     " AND NOT EXISTS (SELECT 1 FROM files WHERE tenant = $1 AND file_id = $2 AND outcome <> 'lost'"
     " AND claim_number > $3)";
 constexpr char kClaimQuery[] =
@@ -40,6 +41,13 @@ Attempt get_attempt(const Proposal& proposal) { return {proposal.record.key.file
 SessionName parse_session_name(std::span<const SqlValue> row) {
   return {static_cast<NodeId>(row[0].get_unsigned()), row[1].get_unsigned(),
           static_cast<std::uint32_t>(row[2].get_unsigned())};
+}
+
+void add_winner_import(const Proposal& proposal, FileOutcome outcome, const FileOrigin& origin, bool is_missing,
+                       FileInsertions& insertions, Statements& statements) {
+  statements.push_back(make_statement(kEarlierFileLoss, proposal));
+  insertions.add_file(proposal.record, outcome, origin, /*needs_claim=*/false);
+  if (is_missing) statements.push_back(make_statement(kMissingFileImport, proposal));
 }
 
 Statement make_gap_insertion(const std::string& key, const SessionName& session, std::size_t store_index) {
@@ -116,14 +124,17 @@ Result<> SessionCloser::import_journal(const SessionName& session, const SealedJ
     lost_claims.insert({{row[0].get_text(), row[1].get_text()}, row[2].get_unsigned()});
   Statements statements{make_assertion(fmt::format("SELECT COUNT(*) = $2 {}", kLostFiles), {id, lost_rows.size()})};
   FileInsertions insertions(statements);
-  for (const Proposal& proposal : journal.proposals) {
+  for (Proposal proposal : journal.proposals) {
+    if (proposal.is_copy()) {
+      add_copy_import(proposal, store_index, id, statements);
+      continue;
+    }
     if (!proposal.is_product && lost_claims.contains({proposal.record.key.file, proposal.claim_number})) continue;
-    LedgerRecord record = proposal.record;
+    LedgerRecord& record = proposal.record;
     record.store_index = store_index;
     const auto outcome = journal.outcomes.find(proposal.number);
     if (proposal.is_product) {
-      statements.push_back({"INSERT INTO cancelled_products VALUES ($1, $2, $3) ON CONFLICT DO NOTHING",
-                            {record.key.file.tenant, record.key.file.file_id, id}});
+      statements.push_back(make_product_cancellation(record.key.file, id));
     } else if (outcome == journal.outcomes.end() && journal.has_closure && !journal.gap_keys.empty()) {
       // The gap had the outcome. A rival that has won has a higher claim, so its import replaces this row.
       insertions.add_file(record, record.release ? FileOutcome::Unresolved : FileOutcome::Cancel,
@@ -132,12 +143,11 @@ Result<> SessionCloser::import_journal(const SessionName& session, const SealedJ
       std::vector<SqlValue>& parameters = statements.emplace_back(make_statement(kClaimImport, proposal)).parameters;
       parameters.insert(parameters.end(), {id, proposal.number, get_product_id(record), record.attempt_id});
     } else if (outcome->second != ProposalOutcome::Void) {
-      statements.push_back(make_statement(kEarlierFileLoss, proposal));
       const FileOutcome decided = record.release ? FileOutcome::Release : FileOutcome::Cancel;
-      insertions.add_file(record, outcome->second == ProposalOutcome::Won ? decided : FileOutcome::Unresolved,
-                          {proposal.claim_number, id, proposal.entry_number}, /*needs_claim=*/false);
-      if (journal.missing_numbers.contains(proposal.number))
-        statements.push_back(make_statement(kMissingFileImport, proposal));
+      add_winner_import(proposal, outcome->second == ProposalOutcome::Won ? decided : FileOutcome::Unresolved,
+                        {proposal.claim_number, id, proposal.entry_number},
+                        journal.missing_numbers.contains(proposal.number), insertions, statements);
+      add_copy_import(proposal, store_index, id, statements);
     }
   }
   insertions.add_releases();
@@ -164,7 +174,7 @@ Result<ProposalOutcomes> SessionCloser::decide_proposals(const SessionName& sess
   std::vector<const Proposal*> proposals;
   Statements statements;
   for (const Proposal& proposal : journal.proposals) {
-    if (proposal.is_product || journal.outcomes.contains(proposal.number)) continue;
+    if (proposal.is_product || proposal.is_copy() || journal.outcomes.contains(proposal.number)) continue;
     proposals.push_back(&proposal);
     statements.push_back(make_statement(kHighestClaimPinning, proposal));
     statements.push_back(make_statement(kClaimQuery, proposal));
@@ -209,7 +219,7 @@ Result<> SessionCloser::remove_leftovers(const SessionName& session, const Seale
   for (const SqlRow& row : rows)
     attempts[row[0].get_unsigned()] = {{row[1].get_text(), row[2].get_text()}, row[3].get_text()};
   for (const Proposal& proposal : journal.proposals) {
-    if (!proposal.record.release) continue;
+    if (!proposal.record.release || proposal.is_copy()) continue;
     const auto outcome = journal.outcomes.find(proposal.number);
     // An object that has won is the release. The tombstone of a directory is obsolete.
     if (store_.is_remote() && (outcome == journal.outcomes.end() || outcome->second != ProposalOutcome::Void)) {

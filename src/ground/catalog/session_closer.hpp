@@ -2,6 +2,7 @@
 #pragma once
 
 #include "ground/catalog/catalog_state.hpp"
+#include "ground/catalog/file_rows.hpp"
 #include "ground/catalog/journal.hpp"
 
 namespace crossflow {
@@ -38,6 +39,9 @@ class SessionCloser {
   const std::uint64_t epoch_;
 };
 
+/// Adds the statements that give the file ID of `proposal` its row, in place of that of an earlier claim.
+void add_winner_import(const Proposal& proposal, FileOutcome outcome, const FileOrigin& origin, bool is_missing,
+                       FileInsertions& insertions, Statements& statements);
 Statement make_gap_insertion(const std::string& key, const SessionName& session, std::size_t store_index);
 /// `row` starts with the columns node_id, session_id and nonce of the table `sessions`.
 SessionName parse_session_name(std::span<const SqlValue> row);

@@ -1,5 +1,6 @@
 // The part of Recovery that adds and retires stores. Each change starts an epoch, whose records tell a rebuild of it.
 #include "ground/catalog/archives.hpp"
+#include "ground/catalog/copy_rows.hpp"
 #include "ground/catalog/recovery.hpp"
 #include "ground/database/schema.hpp"
 
@@ -11,10 +12,17 @@ Result<Retirement> count_remaining_files(Database& database, BlobStore& store, c
   ASSIGN_OR_RETURN(const StatementResults results,
                    database.run_read({{"SELECT tenant FROM tenants"},
                                       {"SELECT COUNT(*) FROM uploads WHERE store_id = $1 AND staging_hash IS NOT NULL",
+                                       {row.identity.index}},
+                                      {"SELECT tenant, COUNT(*) FROM copies WHERE due_time IS NOT NULL AND store_id = "
+                                       "$1 AND attempt_id <> '' GROUP BY tenant",
                                        {row.identity.index}}}));
   Retirement retirement{.use = row.use, .upload_count = results[1].rows[0][0].get_unsigned()};
+  std::map<std::string, std::size_t> copy_counts;
+  for (const SqlRow& tenant : results[2].rows)
+    retirement.copy_count += copy_counts[tenant[0].get_text()] = tenant[1].get_unsigned();
   for (const SqlRow& tenant : results[0].rows) {
-    ASSIGN_OR_RETURN(const std::size_t count, store.count_releases(tenant[0].get_text()));
+    ASSIGN_OR_RETURN(std::size_t count, store.count_releases(tenant[0].get_text()));
+    if (store.is_remote()) count -= std::min(count, copy_counts[tenant[0].get_text()]);  // They share one prefix.
     if (count > 0) retirement.release_counts[tenant[0].get_text()] = count;
   }
   std::optional<EntryName> latest_entry;  // An empty mount point has no files either.
@@ -42,6 +50,36 @@ Result<> redirect_exported_logs(Database& database, BlobStore& store, const Cata
 }
 
 }  // namespace
+
+void Recovery::add_store_loss(std::size_t store_index, Statements& statements) {
+  add_upload_removal(store_index, statements);
+  statements.insert(
+      statements.end(),
+      {{"DELETE FROM claims WHERE session_id IN (SELECT session_id FROM sessions WHERE store_id = $1)", {store_index}},
+       {"UPDATE sessions SET state = 'closed' WHERE store_id = $1", {store_index}},
+       make_copy_invalidation(store_index, /*is_loss=*/true)});
+}
+
+Result<> Recovery::set_copy_count(const std::string& tenant, std::optional<std::uint32_t> count,
+                                  const KnownStores& known, WallTime now) {
+  ASSIGN_OR_RETURN(CatalogState state, open_catalog(known, now));
+  const auto active_count = std::ranges::count(state.stores, StoreUse::Active, &StoreRow::use);
+  if (count > 1U && active_count < 2)
+    return make_error(ErrorCode::Conflict,
+                      "{} copies need as many stores that take new files, but the fleet has {}; run "
+                      "'crossflow store add' first",
+                      *count, active_count);
+  CopyCounts counts = state.copy_counts;
+  counts.try_emplace("", 1);
+  counts[tenant] = count.value_or(1);
+  if (!count && !tenant.empty()) counts.erase(tenant);
+  if (counts == state.copy_counts) return {};
+  state.copy_counts = counts;
+  // The new epoch ends the sessions, so no later file is released with the previous count.
+  ASSIGN_OR_RETURN(state, change_store(state, state.stores[0], known, now));
+  if (state.copy_counts == counts) return {};
+  return make_error(ErrorCode::Unavailable, "the catalog has changed meanwhile; repeat the command");
+}
 
 Result<CatalogState> Recovery::change_store(CatalogState state, const StoreRow& row, const KnownStores& known,
                                             WallTime now, Statements statements) {
@@ -112,20 +150,19 @@ Result<Retirement> Recovery::retire_store(std::size_t store_index, bool is_lost,
     return make_error(ErrorCode::Conflict, "no other store works and takes new files; run 'crossflow store add' first");
   const std::size_t successor_index = successor->identity.index;
   const auto write_archives = [&](std::size_t index) {
-    return complete_archives(database_, *locations_[index].store, state, index, now);
+    return complete_archives(database_, locations_, state, index, now);
   };
   Statements statements;
-  add_upload_removal(store_index, statements);
+  // The other copy of the archives of a store that has left earlier may be in this one.
+  const Statement archive_check{
+      "UPDATE sessions SET archive_time = 1 WHERE archive_time > 1 AND store_id <> archive_store_id"};
 
   if (row.is_in_service() && is_lost) {
     if (checks[store_index]) return make_error(ErrorCode::Conflict, "store {} works, so omit --lost", row.location);
     const std::vector<std::optional<EpochRecord>> records(state.stores.size());
     RETURN_IF_ERROR(challenge_stores(state, {{store_index, ""}}, records, challenge_duration));
-    statements.insert(statements.end(),
-                      {{"DELETE FROM claims WHERE session_id IN (SELECT session_id FROM sessions WHERE store_id = $1)",
-                        {store_index}},
-                       {"UPDATE sessions SET state = 'closed' WHERE store_id = $1", {store_index}},
-                       make_archive_move(store_index, successor_index)});
+    add_store_loss(store_index, statements);
+    statements.insert(statements.end(), {archive_check, make_archive_move(store_index, successor_index)});
     row.use = StoreUse::Lost;
     ASSIGN_OR_RETURN(state, change_store(state, row, known, now, statements));
   }
@@ -134,11 +171,17 @@ Result<Retirement> Recovery::retire_store(std::size_t store_index, bool is_lost,
   if (!row.is_in_service()) return write_archives(successor_index).map([&] { return Retirement{row.use}; });
 
   RETURN_IF_ERROR(checks[store_index]);
+  if (row.use == StoreUse::Active && needs_second_store(state.copy_counts) &&
+      std::ranges::count(state.stores, StoreUse::Active, &StoreRow::use) <= 2)
+    return make_error(ErrorCode::Conflict,
+                      "files need two copies, and only one store would remain; run 'crossflow store add' or 'crossflow "
+                      "store copies 1' first");
   const bool was_active = std::exchange(row.use, StoreUse::Draining) == StoreUse::Active;
   ASSIGN_OR_RETURN(Retirement retirement, count_remaining_files(database_, store, row));
   // The new epoch also closes the store's sessions, after which only an upload can add a file.
   if (was_active || retirement.is_empty()) {
-    ASSIGN_OR_RETURN(state, change_store(state, row, known, now));
+    ASSIGN_OR_RETURN(state,
+                     change_store(state, row, known, now, {make_copy_invalidation(store_index, /*is_loss=*/false)}));
     row = state.stores[store_index];
     ASSIGN_OR_RETURN(retirement, count_remaining_files(database_, store, row));
   }
@@ -146,6 +189,8 @@ Result<Retirement> Recovery::retire_store(std::size_t store_index, bool is_lost,
   RETURN_IF_ERROR(write_archives(store_index));  // That records what an earlier restore has lost.
   RETURN_IF_ERROR(write_in_epoch(database_, state.epoch, {make_archive_move(store_index, successor_index)}));
   RETURN_IF_ERROR(write_archives(successor_index));
+  add_upload_removal(store_index, statements);
+  statements.push_back(archive_check);
   statements.push_back(
       make_assertion("NOT EXISTS (SELECT 1 FROM sessions WHERE store_id = $1 AND (state <> 'closed' OR archive_time = "
                      "0 OR session_id > $2))",

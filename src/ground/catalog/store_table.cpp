@@ -24,6 +24,8 @@ class UnopenedStore final : public BlobStore {
   BatchResults stage_blobs(std::span<Blob* const> blobs) override {
     return run_in_parallel(blobs.size(), [this](std::size_t) { return error_; }, 1);
   }
+  Result<> store_copies(std::span<Blob>) override { return error_; }
+  Result<std::unique_ptr<File>> open_upload(const Attempt&) override { return error_; }
   Result<> remove_blob(const Attempt&) override { return error_; }
   Result<std::string> start_upload(const Attempt&, std::uint64_t, std::uint64_t) override { return error_; }
   Result<StoredSegment> write_segment(const Upload&, const StagedFile&, std::uint32_t, const Digest&,

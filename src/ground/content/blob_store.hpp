@@ -10,6 +10,8 @@ struct S3Settings;
 inline constexpr const char* kFormatKey = "format";
 inline constexpr std::string_view kJournalArea = "journal";
 inline constexpr std::string_view kArchiveArea = "archives";
+/// Holds the second copies, and in a bucket also the releases.
+inline constexpr std::string_view kObjectArea = "objects";
 inline constexpr std::string_view kExportedLogArea = "log";
 /// In a tenant's exported log in a retired store, the record with the location of the store that continues it.
 inline constexpr std::string_view kLogSuccessorName = "successor";
@@ -22,7 +24,13 @@ struct Blob {
   std::optional<Attempt> upload;  ///< A complete upload, in place of `content`.
   /// From before the read-back. It is that of `upload` until the blob is staged.
   ChangeTime verified_change_time = 0;
+  File* source = nullptr;  ///< For a copy, in place of `content`.
 };
+
+/// Returns where a second copy is, relative to a store of either kind.
+inline std::string get_copy_path(const Attempt& attempt) {
+  return fmt::format("{}/{}", kStoreStateDirectory, attempt.get_key(kObjectArea));
+}
 
 enum class BlobState : std::uint8_t {
   Revoked,    ///< It was never published, and never will be.
@@ -91,6 +99,9 @@ class BlobStore {
   /// Returns the attempts that remove_blob() would affect. A bucket lists none.
   virtual Result<std::vector<Attempt>> list_blobs() { return {}; }
 
+  /// Durably stores and verifies each blob at get_copy_path(). Fails with Corrupt if a source has other content.
+  virtual Result<> store_copies(std::span<Blob> blobs) = 0;
+
   /// Creates the upload, and returns its handle. Of several calls for one attempt, the callers must use one result.
   /// `reserved_bytes` is what the store's other uploads have yet to write.
   virtual Result<std::string> start_upload(const Attempt& attempt, std::uint64_t size,
@@ -102,6 +113,8 @@ class BlobStore {
   /// verified that they are `segments`. Idempotent. Fails with NotFound if the content is lost or has another hash.
   virtual Result<std::unique_ptr<File>> complete_upload(const Upload& upload, const StagedFile& file,
                                                         const StoredSegments& segments) = 0;
+  /// Must follow complete_upload().
+  virtual Result<std::unique_ptr<File>> open_upload(const Attempt& attempt) = 0;
   /// Returns true, at most once, if this process has recently read back every segment and nothing has changed them.
   virtual bool take_early_read_back(const Attempt& /*attempt*/, std::uint64_t /*segment_count*/) { return false; }
   /// Removes an upload without harm to its release. A complete object is its own release, so it is removed only if

@@ -15,6 +15,7 @@
 #include "base/file_system/path_attributes.hpp"
 #include "ground/content/blob_store.hpp"
 #include "ground/store/early_read_back.hpp"
+#include "ground/store/release_content.hpp"
 #include "ground/store/staging_space.hpp"
 
 namespace crossflow {
@@ -25,6 +26,8 @@ constexpr const char* kContentName = "/content";
 /// Concurrent syncs share the commits of the volume's journal.
 constexpr std::size_t kMaxSyncThreadCount = 32;
 constexpr std::size_t kMaxFailedComparisonCount = 1000;
+constexpr std::uint64_t kCopyChunkBytes = 4 << 20;
+constexpr std::size_t kCopyThreadCount = 4;
 
 /// Names an empty file in an upload's directory, which precedes every write of the segment.
 std::string get_intent_name(std::uint32_t index, const Digest& hash) {
@@ -192,6 +195,36 @@ class DirectoryBlobStore final : public BlobStore {
     return attempts;
   }
 
+  Result<> store_copies(std::span<Blob> blobs) override {
+    std::set<std::string> directories;
+    std::uint64_t byte_count = 0;
+    for (const Blob& blob : blobs) {
+      directories.insert(get_parent_path(get_path(blob.attempt.get_key(kObjectArea))));
+      byte_count += blob.release->size;
+      RETURN_IF_ERROR(prepare_area(kObjectArea, blob.attempt.file.tenant));
+    }
+    RETURN_IF_ERROR(space_.check_space(byte_count));
+    const auto group_sync =
+        has_several_volumes_ ? nullptr : start_batch_sync(file_system_, get_path(kObjectArea), blobs.size());
+    std::vector<std::vector<ContentRange>> ranges(blobs.size());
+    const auto write_blob = [&](std::size_t index) { return write_copy(blobs[index], !group_sync, ranges[index]); };
+    Result<> result =
+        run_in_parallel(blobs.size(), write_blob, group_sync ? 1 : get_max_caller_count()).get_first_failure();
+    forget_areas(result);
+    RETURN_IF_ERROR(result);
+    const std::vector<std::string> paths(directories.begin(), directories.end());
+    const auto sync_path = [&](std::size_t index) { return file_system_.sync_directory(paths[index]); };
+    RETURN_IF_ERROR(group_sync ? group_sync->sync_changes()
+                               : run_in_parallel(paths.size(), sync_path, get_max_caller_count()).get_first_failure());
+    for (std::size_t index = 0; index < blobs.size(); ++index)
+      RETURN_IF_ERROR(read_back_copy(blobs[index], ranges[index]));
+    return {};
+  }
+
+  Result<std::unique_ptr<File>> open_upload(const Attempt& attempt) override {
+    return file_system_.open_file(get_complete_upload_path(attempt) + kContentName, OpenMode::Read);
+  }
+
   Result<std::string> start_upload(const Attempt& attempt, std::uint64_t size, std::uint64_t reserved_bytes) override {
     const Result<> result = create_upload(attempt, size, reserved_bytes);
     forget_areas(result);
@@ -262,6 +295,8 @@ class DirectoryBlobStore final : public BlobStore {
   }
 
   Result<std::unique_ptr<File>> open_release(const std::string& release_path) override {
+    if (release_path.starts_with(fmt::format("{}/", kStoreStateDirectory)))
+      return file_system_.open_file(root_ + "/" + release_path, OpenMode::Read);
     const std::size_t separator = release_path.find('/');  // The tenant controls the rest of the path.
     auto file = file_system_.open_untrusted_file(root_ + "/" + release_path.substr(0, separator),
                                                  release_path.substr(separator + 1));
@@ -378,9 +413,14 @@ class DirectoryBlobStore final : public BlobStore {
     std::unique_lock lock(mutex_);
     if (prepared_areas_.contains(directory)) return {};
     lock.unlock();
-    RETURN_IF_ERROR(create_area(std::string(area)));
-    RETURN_IF_ERROR(create_area(directory));
-    RETURN_IF_ERROR(initialize_default_acl(file_system_, get_tenant_path({tenant}), get_path(directory)));
+    for (const std::string& path : {std::string(area), directory}) {
+      // A tenant may enter this area, but only its own directory there.
+      if (area == kObjectArea)
+        RETURN_IF_ERROR(ignore_error(ErrorCode::AlreadyExists, file_system_.create_private_directory(get_path(path))));
+      RETURN_IF_ERROR(create_area(path));
+    }
+    if (area != kObjectArea)
+      RETURN_IF_ERROR(initialize_default_acl(file_system_, get_tenant_path({tenant}), get_path(directory)));
     // If this is both necessary and impossible, the rename to the tenant reports it.
     std::ignore = copy_quota_project(file_system_, get_tenant_path({tenant}), get_path(directory));
     struct stat area_status{};
@@ -534,6 +574,39 @@ class DirectoryBlobStore final : public BlobStore {
     if (!needs_sync) return {};
     for (const std::string& directory : directories) RETURN_IF_ERROR(file_system_.sync_directory(directory));
     return {};
+  }
+
+  /// Sets `ranges` to what a read-back must find.
+  Result<> write_copy(const Blob& blob, bool needs_sync, std::vector<ContentRange>& ranges) {
+    const std::uint64_t size = blob.release->size;
+    ASSIGN_OR_RETURN(const auto file,
+                     file_system_.open_file(get_path(blob.attempt.get_key(kObjectArea)), OpenMode::CreateExclusive));
+    RETURN_IF_ERROR(file->allow_all_readers());  // Its directory alone decides who can read it.
+    if (blob.source == nullptr) {
+      ranges = {{0, size, compute_content_checksum(blob.content)}};
+      RETURN_IF_ERROR(content_handler_.write_file(*file, blob.content, size));
+    } else {
+      ranges.resize(size / kCopyChunkBytes + 1, {.checksum = 0});
+      const auto write_chunk = [&](std::uint64_t offset, ByteView chunk) {
+        ranges[offset / kCopyChunkBytes] = {offset, chunk.size(), compute_content_checksum({&chunk, 1})};
+        return chunk.empty() ? Result<>() : file->write_bytes(offset, chunk);
+      };
+      RETURN_IF_ERROR(verify_content_in_parallel(*blob.source, *blob.release, kCopyChunkBytes,
+                                                 std::min(kCopyThreadCount, get_max_caller_count()), write_chunk));
+    }
+    return needs_sync ? file->sync_data() : Result<>();
+  }
+
+  Result<> read_back_copy(const Blob& blob, std::span<const ContentRange> ranges) {
+    const std::string path = get_path(blob.attempt.get_key(kObjectArea));
+    ASSIGN_OR_RETURN(const auto file, file_system_.open_file(path, OpenMode::Read));
+    const auto verify_range = [&](std::size_t index) -> Result<> {
+      ASSIGN_OR_RETURN(const bool is_intact, content_handler_.verify_range(*file, ranges[index]));
+      return is_intact ? Result<>()
+                       : make_error(ErrorCode::Corrupt, "{} does not hold the bytes that were written", path);
+    };
+    return run_in_parallel(ranges.size(), verify_range, std::min(kCopyThreadCount, get_max_caller_count()))
+        .get_first_failure();
   }
 
   /// After an I/O error, the page cache can hold bytes that no later sync stores, in any segment that was written

@@ -5,11 +5,13 @@
 #include "ground/content/blob_store.hpp"
 #include "ground/s3/s3_multipart.hpp"
 #include "ground/s3/s3_object.hpp"
+#include "ground/store/release_content.hpp"
 
 namespace crossflow {
 namespace {
 
-constexpr std::string_view kObjectArea = "objects";
+constexpr std::uint64_t kMinCopyPartBytes = 8 << 20;
+constexpr std::size_t kCopyThreadCount = 4;
 
 /// Lists are requested with encoding-type=url, because XML cannot hold every character of a key.
 std::string get_listed_key(pugi::xml_node page, const char* text) {
@@ -142,6 +144,23 @@ class S3BlobStore final : public BlobStore {
     return results;
   }
 
+  Result<> store_copies(std::span<Blob> blobs) override {
+    std::vector<Blob*> whole_blobs;
+    for (Blob& blob : blobs) {
+      if (blob.source == nullptr) whole_blobs.push_back(&blob);
+    }
+    if (!whole_blobs.empty()) RETURN_IF_ERROR(stage_blobs(whole_blobs).get_first_failure());
+    const auto copy_blob = [&](std::size_t index) {
+      return blobs[index].source ? copy_source(blobs[index]) : Result<>();
+    };
+    return whole_blobs.size() == blobs.size() ? Result<>()
+                                              : run_in_parallel(blobs.size(), copy_blob).get_first_failure();
+  }
+
+  Result<std::unique_ptr<File>> open_upload(const Attempt& attempt) override {
+    return open_release(get_copy_path(attempt));
+  }
+
   /// All proposals of an upload name its one object, which only remove_upload() may remove.
   Result<> remove_blob(const Attempt& attempt) override {
     return attempt.is_registered() ? Result<>() : remove_release(attempt);
@@ -186,7 +205,7 @@ class S3BlobStore final : public BlobStore {
   }
 
   [[nodiscard]] std::string get_release_path(const Attempt& attempt, const std::string& /*name*/) const override {
-    return fmt::format("{}/{}", kStoreStateDirectory, attempt.get_key(kObjectArea));
+    return get_copy_path(attempt);
   }
 
   Result<std::unique_ptr<File>> open_release(const std::string& release_path) override {
@@ -227,6 +246,34 @@ class S3BlobStore final : public BlobStore {
 
   Result<> send_command(const S3Request& request) {
     return client_.send_request(request).map([](const S3Response&) {});
+  }
+
+  Result<> copy_source(Blob blob) {
+    const ReleaseInfo& release = *blob.release;
+    const StagedFile file{.size = release.size,
+                          .segment_bytes = std::max(kMinCopyPartBytes, release.size / kMaxStoredSegmentCount + 1)};
+    if (file.size <= file.segment_bytes) {
+      return verify_content_in_parallel(*blob.source, release, file.segment_bytes, 1,
+                                        [&](std::uint64_t, ByteView chunk) {
+                                          blob.content = {&chunk, 1};
+                                          return stage_blobs(std::array{&blob})[0];
+                                        });
+    }
+    Upload upload{blob.attempt};
+    ASSIGN_OR_RETURN(upload.upload_id, start_upload(blob.attempt, file.size, 0));
+    std::mutex mutex;
+    StoredSegments segments;
+    const auto write_part = [&](std::uint64_t offset, ByteView chunk) -> Result<> {
+      const auto index = static_cast<std::uint32_t>(offset / file.segment_bytes);
+      ASSIGN_OR_RETURN(StoredSegment segment, write_segment(upload, file, index, compute_sha256(chunk), {&chunk, 1}));
+      const std::lock_guard lock(mutex);
+      segments[index] = std::move(segment);
+      return {};
+    };
+    RETURN_IF_ERROR(
+        verify_content_in_parallel(*blob.source, release, file.segment_bytes, kCopyThreadCount, write_part));
+    ASSIGN_OR_RETURN(const auto object, complete_upload(upload, file, segments));
+    return object ? verify_content(*object, release) : Result<>();
   }
 
   Result<> read_back_object(const S3Request& creation) {

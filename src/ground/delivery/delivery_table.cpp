@@ -1,5 +1,6 @@
 #include "ground/delivery/delivery_table.hpp"
 
+#include "ground/catalog/copy_rows.hpp"
 #include "ground/catalog/journal.hpp"
 
 namespace crossflow {
@@ -217,8 +218,8 @@ Result<> DeliveryTable::record_removal(const DeliveryRow& delivery) {
   RETURN_IF_ERROR(run_write(
       {{"UPDATE deliveries SET queue = NULL WHERE tenant = $1 AND sequence = $3 AND file_id = $2 AND queue = 'removal'",
         parameters},
-       {fmt::format("UPDATE files SET entry_number = 0 WHERE {} AND outcome = 'release'", kFileCondition),
-        parameters}}));
+       {fmt::format("UPDATE files SET entry_number = 0 WHERE {} AND outcome = 'release'", kFileCondition), parameters},
+       make_copy_check(delivery.release.record.key.file)}));
   return {};
 }
 

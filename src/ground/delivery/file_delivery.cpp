@@ -104,7 +104,9 @@ Result<bool> FileDelivery::copy_file(DeliveryRow& delivery) {
         return table_.set_state(delivery, DeliveryState::Published, *earlier_copy);
       }
       ASSIGN_OR_RETURN(path, std::move(selected));
-      ASSIGN_OR_RETURN(const bool is_staged, stage_copy(delivery, *path, **opened));
+      ASSIGN_OR_RETURN(const bool is_staged, stores_.read_release(delivery.release, **opened, [&](File& content) {
+        return stage_copy(delivery, *path, content);
+      }));
       if (!is_staged) return false;
     } else {
       path = paths_.reserve_path(delivery.copy.path);

@@ -153,7 +153,7 @@ void warn_about_ancestors(const std::string& location) {
 /// On the store's previous host, the ID `group` may have belonged to another tenant.
 Result<> revoke_foreign_access(const std::string& location, const std::string& tenant, gid_t group) {
   std::vector<std::string> directories{location};
-  for (const std::string_view area : {kStagingArea, kPublicationArea, kExportedLogArea})
+  for (const std::string_view area : {kStagingArea, kPublicationArea, kExportedLogArea, kObjectArea})
     directories.push_back(fmt::format("{}/{}/{}", location, kStoreStateDirectory, area));
   for (const std::string& directory : directories) {
     const auto names = get_posix_file_system().list_directory(directory);
@@ -197,9 +197,11 @@ Result<> grant_directory_access(const std::string& location, const std::string& 
   for (const std::string& path : {std::string("."), state}) RETURN_IF_ERROR(grant.grant_directory(path, {"--x"}));
   if (!set_group_entry(format_path, ACL_TYPE_ACCESS, group, "r--"))
     return make_errno_error(ErrorCode::Io, "cannot set the ACL of {}", format_path);
-  const std::string log_area = fmt::format("{}/{}", state, kExportedLogArea);
-  RETURN_IF_ERROR(grant.grant_directory(log_area, {"--x"}));
-  RETURN_IF_ERROR(tenant_grant.grant_directory(log_area + "/" + tenant, {"r-x"}));
+  for (const std::string_view name : {kExportedLogArea, kObjectArea}) {
+    const std::string area = fmt::format("{}/{}", state, name);
+    RETURN_IF_ERROR(grant.grant_directory(area, {"--x"}));
+    RETURN_IF_ERROR(tenant_grant.grant_directory(area + "/" + tenant, {"r-x"}));
+  }
   // This step is last, so that the repetition of an interrupted grant finds stale_groups again.
   for (const std::string& area : std::views::reverse(areas))
     RETURN_IF_ERROR(tenant_grant.grant_directory(area + "/" + tenant, {"---", "rwx"}));
@@ -252,7 +254,7 @@ Json make_s3_policy(std::string_view location, const std::string& tenant) {
   const auto make_pattern = [&](std::string_view area) {
     return fmt::format("{}{}/{}/*", prefix, area, escape_policy_text(tenant));
   };
-  const std::vector patterns{prefix + "format", make_pattern(kExportedLogArea), make_pattern("objects")};
+  const std::vector patterns{prefix + "format", make_pattern(kExportedLogArea), make_pattern(kObjectArea)};
   std::vector<std::string> resources;
   for (const std::string& pattern : patterns) resources.push_back(fmt::format("{}/{}", bucket, pattern));
   const auto make_statement = [](const char* action, const Json& resource) {

@@ -13,6 +13,13 @@ tl::unexpected<Error> make_recovery_error(const Database& database) {
                     database.get_name());
 }
 
+/// The path of an original ends with its name or its attempt's ID.
+bool is_copy_path(const ListedRelease& release) {
+  const LedgerRecord& record = release.record;
+  return record.path.starts_with(get_copy_path({record.key.file})) &&
+         record.path != get_copy_path({record.key.file, record.attempt_id});
+}
+
 }  // namespace
 
 Result<> check_presence(BlobStore& store) {
@@ -41,17 +48,42 @@ Result<std::unique_ptr<File>> StoreSet::open_release(const ListedRelease& releas
   };
   if (release.is_store_retired)
     return release.is_missing ? loss() : make_error(ErrorCode::NotFound, "its store is retired");
-  ASSIGN_OR_RETURN(BlobStore* const store, get_store(release.store_location));
-  const std::string& path = release.record.path;
+  auto file = open_file(release, release.store_location, release.record.path);
+  if (file) return file;
+  if (file.error().code == ErrorCode::NotFound && !is_copy_path(release))
+    return release.is_missing ? loss() : std::move(file);
+  for (const auto& [location, path] : release.copies) {
+    if (auto copy = open_file(release, location, path))
+      return warn_about_copy(release, file.error(), location), std::move(copy);
+  }
+  return file;
+}
+
+Result<std::unique_ptr<File>> StoreSet::open_file(const ListedRelease& release, const std::string& location,
+                                                  const std::string& path) {
+  ASSIGN_OR_RETURN(BlobStore* const store, get_store(location));
   auto file =
       release.record.release->size <= kMaxSmallFileBytes ? store->open_small_release(path) : store->open_release(path);
-  if (file || file.error().code != ErrorCode::NotFound) return file;
-  RETURN_IF_ERROR(check_presence(*store));
-  return release.is_missing ? loss() : std::move(file);
+  if (!file && file.error().code == ErrorCode::NotFound) RETURN_IF_ERROR(check_presence(*store));
+  return file;
+}
+
+void StoreSet::warn_about_copy(const ListedRelease& release, const Error& error, const std::string& location) {
+  fmt::print(stderr, "crossflow: warning: {}: {}; using its copy in {}\n", release.get_location(), error.message,
+             location);
+}
+
+void ListedRelease::add_copy(const FileCopy& copy, const std::string& location, bool lacks_original) {
+  std::string path = get_copy_path({record.key.file, copy.attempt_id});
+  if (!lacks_original || is_copy_path(*this)) return static_cast<void>(copies.emplace_back(location, std::move(path)));
+  record.store_index = copy.store_index;
+  record.path = std::move(path);
+  store_location = location;
+  is_missing = is_store_retired = false;
 }
 
 Result<> StoreSet::remove_release(const ListedRelease& release) {
-  if (release.is_store_retired) return {};
+  if (release.is_store_retired || is_copy_path(release)) return {};
   ASSIGN_OR_RETURN(BlobStore* const store, get_store(release.store_location));
   RETURN_IF_ERROR(store->remove_release({release.record.key.file, release.record.attempt_id}));
   return store->is_remote() ? Result<>() : check_presence(*store);
@@ -113,6 +145,10 @@ Result<ListedRelease> CatalogReader::parse_release(const SqlRow& row) const {
   release.store_location = store->get_location();
   release.is_store_retired = retired_stores_.contains(location->first);
   record.path = store->get_release_path({record.key.file, record.attempt_id}, record.release->name);
+  for (const FileCopy& copy : file.copies) {
+    if (const auto entry = locations_.find(static_cast<std::int64_t>(copy.store_index)); entry != locations_.end())
+      release.add_copy(copy, entry->second, file.lacks_original);
+  }
   return release;
 }
 

@@ -21,8 +21,12 @@ struct ListedRelease {
   FileOutcome outcome = FileOutcome::Release;
   bool is_missing = false;  ///< As in FileRow.
   bool is_store_retired = false;
+  /// The stores and paths of its further copies. If its own store has lost it, one of its copies takes that place.
+  std::vector<std::pair<std::string, std::string>> copies;
 
   [[nodiscard]] std::string get_location() const { return store_location + "/" + record.path; }
+  /// With `lacks_original`, the first call makes the copy the release's location.
+  void add_copy(const FileCopy& copy, const std::string& location, bool lacks_original);
 };
 
 /// Fails with Unavailable for an empty mount point.
@@ -38,10 +42,30 @@ class StoreSet {
 
   Result<BlobStore*> get_store(const std::string& location);
   /// These fail with NotFound only if the store is present and lacks the file, unlike an empty mount point.
+  /// After any other error, open_release() tries the copies. The ground nodes remove those.
   Result<std::unique_ptr<File>> open_release(const ListedRelease& release);
   Result<> remove_release(const ListedRelease& release);
+  /// Returns `read(file)`, where `file` comes from open_release(). If that is damaged or unreadable, it tries the
+  /// copies.
+  auto read_release(const ListedRelease& release, File& file, const auto& read) {
+    auto result = read(file);
+    for (const auto& [location, path] : release.copies) {
+      if (result || (result.error().code != ErrorCode::Corrupt && result.error().code != ErrorCode::Io)) break;
+      const auto copy = open_file(release, location, path);
+      if (!copy) continue;
+      if (auto copy_result = read(**copy)) {
+        warn_about_copy(release, result.error(), location);
+        result = std::move(copy_result);
+      }
+    }
+    return result;
+  }
 
  private:
+  Result<std::unique_ptr<File>> open_file(const ListedRelease& release, const std::string& location,
+                                          const std::string& path);
+  static void warn_about_copy(const ListedRelease& release, const Error& error, const std::string& location);
+
   Opener open_store_;
   std::mutex mutex_;
   std::map<std::string, std::unique_ptr<BlobStore>> stores_;

@@ -162,10 +162,12 @@ class ExportedLogSource final : public ReleaseSource {
     record->release->certificate =
         to_bytes(as_byte_view(page->certificates(static_cast<int>(entry.certificate_index()))));
     const bool is_retired = head_.retired_stores().contains(entry.store_id());
-    return ListedRelease{.record = std::move(*record),
-                         .store_location = locations_[entry.store_id()],
-                         .is_missing = is_retired && head_.retired_stores().at(entry.store_id()),
-                         .is_store_retired = is_retired};
+    ListedRelease release{.record = std::move(*record),
+                          .store_location = locations_[entry.store_id()],
+                          .is_missing = is_retired && head_.retired_stores().at(entry.store_id()),
+                          .is_store_retired = is_retired};
+    for (const auto& [store_id, path] : entry.copy_paths()) release.copies.emplace_back(locations_[store_id], path);
+    return release;
   }
 
   /// Returns a sequence number up to which all releases precede `time`.

@@ -10,7 +10,7 @@ using exported_log::Page;
 /// In one pass, so that a long log delays no other.
 constexpr std::int64_t kMaxPageCount = 64;
 
-void add_release(Page& page, ListedRelease listed) {
+void add_release(const CatalogReader& catalog, Page& page, ListedRelease listed) {
   Page::Release& release = *page.add_releases();
   if (!listed.record.release || listed.outcome == FileOutcome::Lost) return;
   const std::string certificate(as_string_view(std::exchange(listed.record.release->certificate, {})));
@@ -18,6 +18,11 @@ void add_release(Page& page, ListedRelease listed) {
   if (std::cmp_equal(release.certificate_index(), page.certificates_size())) page.add_certificates(certificate);
   release.set_manifest(encode_ledger_record(listed.record));
   release.set_store_id(static_cast<std::int64_t>(listed.record.store_index));
+  for (const auto& [store_id, store_location] : catalog.get_store_locations()) {
+    for (const auto& [location, path] : listed.copies) {
+      if (location == store_location) (*release.mutable_copy_paths())[store_id] = path;
+    }
+  }
   page.set_max_release_time(
       std::max(page.max_release_time(), to_unix_microseconds(listed.record.release->release_time)));
 }
@@ -41,6 +46,8 @@ Result<> rewind_head(const CatalogReader& catalog, const std::string& tenant, He
   }
   head.clear_store_locations();
   head.mutable_store_locations()->insert(catalog.get_store_locations().begin(), catalog.get_store_locations().end());
+  // The copies of any page can have moved.
+  if (head.retired_stores().size() != catalog.get_retired_stores().size()) head.clear_last_sequence();
   *head.mutable_retired_stores() = {catalog.get_retired_stores().begin(), catalog.get_retired_stores().end()};
   head.set_lineage_id(catalog.get_lineage_id());
   head.set_epoch(catalog.get_epoch());
@@ -81,7 +88,7 @@ Result<ExportOutcome> export_log(const CatalogReader& catalog, BlobStore& store,
     page.clear_certificates();
     for (const SqlRow& row : rows) {
       ASSIGN_OR_RETURN(ListedRelease release, catalog.parse_release(row));
-      add_release(page, std::move(release));
+      add_release(catalog, page, std::move(release));
     }
     head.set_last_sequence(start + page.releases_size());
     head.set_is_complete(page.releases_size() < kExportedPageSize);

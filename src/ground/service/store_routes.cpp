@@ -31,13 +31,19 @@ Json to_store_json(const StoreReport& report) {
 }
 
 Result<HttpResponse> list_stores(StoreSupervisor& supervisor, TaskQueue& tasks, const HttpRequest& /*request*/) {
-  ASSIGN_OR_RETURN(const auto reports, tasks.await_result<std::vector<StoreReport>>(
-                                           [&](TimePoint /*now*/) { return supervisor.get_reports(); }));
-  Json stores = Json::array();
-  for (const StoreReport& report : reports) stores.push_back(to_store_json(report));
-  return HttpResponse{
-      .body =
-          dump_json(Json{{"catalog", supervisor.get_database()->get_name()}, {"stores", std::move(stores)}}) + '\n'};
+  const auto encode_stores = [&](TimePoint /*now*/) {
+    Json stores = Json::array();
+    for (const StoreReport& report : supervisor.get_reports()) stores.push_back(to_store_json(report));
+    CopyCounts counts = supervisor.get_copy_counts();
+    const auto fleet_count = counts.extract("");
+    return dump_json(Json{{"catalog", supervisor.get_database()->get_name()},
+                          {"stores", std::move(stores)},
+                          {"copies", fleet_count ? fleet_count.mapped() : 1},
+                          {"tenant_copies", counts},
+                          {"degraded_files", supervisor.get_degraded_file_count()}});
+  };
+  ASSIGN_OR_RETURN(const std::string body, tasks.await_result<std::string>(encode_stores));
+  return HttpResponse{.body = body + '\n'};
 }
 
 Result<std::optional<std::size_t>> parse_number(const HttpRequest& request, const std::string& name) {
@@ -81,8 +87,26 @@ Result<HttpResponse> retire_store(StoreSupervisor& supervisor, TaskQueue& tasks,
   log_event(LogLevel::Warning, "store_retiring", {{"index", *index}, {"state", to_string(retirement.use)}});
   const Json answer{{"state", to_string(retirement.use)},
                     {"uploads", retirement.upload_count},
+                    {"copies", retirement.copy_count},
                     {"releases", retirement.release_counts}};
   return HttpResponse{.body = dump_json(answer) + '\n'};
+}
+
+Result<HttpResponse> set_copy_count(StoreSupervisor& supervisor, TaskQueue& tasks, const HttpRequest& request) {
+  const std::optional<std::string> tenant = request.find_parameter("tenant");
+  if (tenant) RETURN_IF_ERROR(validate_tenant_name(*tenant));
+  const std::string text = request.find_parameter("count").value_or("");
+  if (text != "1" && text != "2" && (text != "default" || !tenant))
+    return make_error(ErrorCode::InvalidArgument, "count is {:?}, expected 1, 2, or for a tenant default", text);
+  const std::optional<std::uint32_t> count = text == "default" ? std::nullopt : std::optional(text == "1" ? 1U : 2U);
+  const Json answer{{"tenant", tenant ? Json(*tenant) : Json()}, {"copies", count ? Json(*count) : Json()}};
+  const auto start_call = [=, &supervisor, body = dump_json(answer)](auto finish, TimePoint /*now*/) {
+    supervisor.set_copy_count(tenant.value_or(""), count,
+                              [=](const Result<>& result) { finish(result.map([&] { return body; })); });
+  };
+  ASSIGN_OR_RETURN(const std::string body, tasks.await_callback<std::string>(start_call));
+  log_event(LogLevel::Info, "copy_count_set", {{"tenant", tenant.value_or("")}, {"count", text}});
+  return HttpResponse{.body = body + '\n'};
 }
 
 Result<HttpResponse> list_losses(StoreSupervisor& supervisor, const HttpRequest& request) {
@@ -107,8 +131,9 @@ Result<HttpResponse> list_losses(StoreSupervisor& supervisor, const HttpRequest&
 Result<HttpResponse> adopt_stores(StoreSupervisor& supervisor, TaskQueue& tasks, const HttpRequest& request) {
   ASSIGN_OR_RETURN(const auto index, parse_number(request, "index"));
   ASSIGN_OR_RETURN(const bool may_create, parse_flag(request, "create"));
+  ASSIGN_OR_RETURN(const auto lost_index, parse_number(request, "lost"));
   const auto start_adoption = [=, &supervisor](auto finish, TimePoint /*now*/) {
-    supervisor.adopt_stores(index, may_create, finish);
+    supervisor.adopt_stores(index, may_create, finish, lost_index);
   };
   ASSIGN_OR_RETURN(const auto locations, tasks.await_callback<std::vector<std::string>>(start_adoption));
   for (const std::string& location : locations) log_event(LogLevel::Warning, "store_adopted", {{"location", location}});
@@ -149,7 +174,8 @@ void add_store_routes(HttpRouter& router, StoreSupervisor& supervisor, TaskQueue
   add_route("GET", "/v1/stores", {}, list_stores);
   add_route("POST", "/v1/stores", {"location"}, add_store);
   add_route("POST", "/v1/stores/retire", {"index", "lost"}, retire_store);
-  add_route("POST", "/v1/stores/adopt", {"index", "create"}, adopt_stores);
+  add_route("POST", "/v1/stores/copies", {"count", "tenant"}, set_copy_count);
+  add_route("POST", "/v1/stores/adopt", {"index", "create", "lost"}, adopt_stores);
   add_route("POST", "/v1/stores/skip", {}, skip_stores);
   add_route("POST", "/v1/stores/resolve", {"tenant", "file_id", "outcome"}, resolve_publication);
   router.add_route({"GET", "/v1/stores/losses", {"cursor"}, std::bind_front(list_losses, std::ref(supervisor))});

@@ -94,6 +94,7 @@ void GroundNode::set_wall_clock(WallClock wall_clock, TimePoint now) {
 NodeStatistics GroundNode::get_statistics() const {
   NodeStatistics statistics = Node::get_statistics();
   statistics.receiver = receiver_.get_counters();
+  statistics.receiver.degraded_files = supervisor_.get_degraded_file_count();
   supervisor_.add_faults(statistics.faults);
   receiver_.add_faults(statistics.faults);
   key_agent_.add_faults(statistics.faults);

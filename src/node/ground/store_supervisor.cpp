@@ -73,6 +73,7 @@ void StoreSupervisor::poll(TimePoint now, WallTime wall_time) {
     if (check.due_time.value_or(TimePoint::max()) <= now) start_check(check, now);
   }
   poll_catalog();
+  if (!copy_counts_.empty() && repair_time_.value_or(TimePoint::max()) <= now) start_repair(now, wall_time);
   pass_known_stores(wall_time);
 }
 
@@ -81,6 +82,7 @@ void StoreSupervisor::poll_catalog() {
   if (std::exchange(catalog_version_, version) == version) return;
   monitor_->set_closed(guard_.is_closed());
   const CatalogReport report = guard_.get_report();
+  if (!report.fault) copy_counts_ = report.copy_counts;
   monitor_->set_failed_store_count(
       std::ranges::count_if(report.stores, [](const StoreReport& store) { return store.fault.has_value(); }),
       poll_time_);
@@ -101,13 +103,27 @@ void StoreSupervisor::start_check(PeriodicCheck& check, TimePoint now) {
   });
 }
 
+void StoreSupervisor::start_repair(TimePoint now, WallTime wall_time) {
+  repair_time_.reset();
+  const auto finish_repair = [this](const Result<CopyReport>& report, TimePoint finish_time) {
+    copy_report_ = report ? *report : CopyReport{copy_report_.degraded_file_count, report.error()};
+    repair_time_ = finish_time + (copy_report_.has_more ? 0s : kCheckInterval);
+  };
+  monitor_->submit_call(
+      now, [this, wall_time] { return store_.repair_copies(wall_time); }, finish_repair,
+      [finish_repair](const Error& error, TimePoint timeout_time) {
+        finish_repair(tl::make_unexpected(error), timeout_time);
+      });
+}
+
 OptionalTime StoreSupervisor::get_wake_time() const {
-  OptionalTime wake_time;
+  OptionalTime wake_time = copy_counts_.empty() ? std::nullopt : repair_time_;
   for (const PeriodicCheck& check : checks_) wake_time = get_earliest(wake_time, check.due_time);
   return wake_time;
 }
 
-void StoreSupervisor::adopt_stores(std::optional<std::size_t> index, bool may_create, AdoptionCallback callback) {
+void StoreSupervisor::adopt_stores(std::optional<std::size_t> index, bool may_create, AdoptionCallback callback,
+                                   std::optional<std::size_t> lost_index) {
   if (const std::size_t count = store_.get_content_store_count(); index >= count)
     return callback(make_error(ErrorCode::InvalidArgument, "index is {}, expected less than {}", *index, count));
   if (!may_announce_) {
@@ -115,7 +131,8 @@ void StoreSupervisor::adopt_stores(std::optional<std::size_t> index, bool may_cr
                                "the node has had no link since its start, so it may not know the fleet's store"));
   }
   submit_monitored_call(
-      *monitor_, poll_time_, [=, this] { return guard_.adopt_stores(index, may_create); }, std::move(callback));
+      *monitor_, poll_time_, [=, this] { return guard_.adopt_stores(index, may_create, lost_index); },
+      std::move(callback));
 }
 
 void StoreSupervisor::skip_failed_stores(AdoptionCallback callback) {
@@ -132,6 +149,13 @@ void StoreSupervisor::retire_store(std::size_t index, bool is_lost, std::functio
   if (const Result<> result = check_fleet_knowledge(); !result) return callback(tl::make_unexpected(result.error()));
   submit_monitored_call(
       *monitor_, poll_time_, [=, this] { return guard_.retire_store(index, is_lost); }, std::move(callback));
+}
+
+void StoreSupervisor::set_copy_count(const std::string& tenant, std::optional<std::uint32_t> count,
+                                     std::function<void(Result<>)> callback) {
+  if (const Result<> result = check_fleet_knowledge(); !result) return callback(result);
+  submit_monitored_call(
+      *monitor_, poll_time_, [=, this] { return guard_.set_copy_count(tenant, count); }, std::move(callback));
 }
 
 void StoreSupervisor::resolve_publication(const FileKey& key, bool was_published,
@@ -170,8 +194,22 @@ std::vector<StoreReport> StoreSupervisor::get_reports() const {
   return std::move(catalog.stores);
 }
 
+void StoreSupervisor::add_copy_fault(std::span<const StoreReport> reports, std::vector<ComponentFault>& faults) const {
+  const auto is_working = [](const StoreReport& store) { return store.use == StoreUse::Active && !store.fault; };
+  if (const auto count = std::ranges::count_if(reports, is_working); count < 2 && needs_second_store(copy_counts_)) {
+    faults.push_back({"copies", fmt::format("files that need two copies are not acknowledged, because {} of the stores "
+                                            "can take files. Repair a store, or run 'crossflow store add' or "
+                                            "'crossflow store copies 1'",
+                                            count)});
+  } else if (copy_report_.degraded_file_count > 0 && copy_report_.error) {
+    faults.push_back({"copies", fmt::format("{} files lack a copy: {}", copy_report_.degraded_file_count,
+                                            copy_report_.error->message)});
+  }
+}
+
 void StoreSupervisor::add_faults(std::vector<ComponentFault>& faults) const {
   const std::vector<StoreReport> reports = get_reports();
+  add_copy_fault(guard_.get_report().stores, faults);
   const std::optional<Error> catalog_fault = get_catalog_report().fault;
   if (catalog_fault) faults.push_back({"store", catalog_fault->message + get_advice(*catalog_fault)});
   for (std::size_t index = 0; index < reports.size(); ++index) {

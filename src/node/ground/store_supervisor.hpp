@@ -38,12 +38,15 @@ class StoreSupervisor {
   /// Until then the node announces no store, so that a new node cannot displace the fleet's.
   void allow_announcements();
   /// Adopts each store that is wrong or incomplete (see Recovery::adopt_stores), or only the one at `index`.
-  void adopt_stores(std::optional<std::size_t> index, bool may_create, AdoptionCallback callback);
+  void adopt_stores(std::optional<std::size_t> index, bool may_create, AdoptionCallback callback,
+                    std::optional<std::size_t> lost_index = std::nullopt);
   /// Calls CatalogGuard::skip_failed_stores().
   void skip_failed_stores(AdoptionCallback callback);
   /// These call those of CatalogGuard.
   void add_store(const std::string& location, std::function<void(Result<std::size_t>)> callback);
   void retire_store(std::size_t index, bool is_lost, std::function<void(Result<Retirement>)> callback);
+  void set_copy_count(const std::string& tenant, std::optional<std::uint32_t> count,
+                      std::function<void(Result<>)> callback);
   /// Calls DeliveryStore::resolve_publication().
   void resolve_publication(const FileKey& key, bool was_published, std::function<void(Result<>)> callback);
   /// Competes with the release of `key`, and returns the durable record of the winner. Idempotent.
@@ -55,6 +58,9 @@ class StoreSupervisor {
   [[nodiscard]] std::shared_ptr<Database> get_database() const { return database_; }
   /// A fault of the catalog is that of each store that is not wrong or incomplete itself.
   [[nodiscard]] std::vector<StoreReport> get_reports() const;
+  [[nodiscard]] const CopyCounts& get_copy_counts() const { return copy_counts_; }
+  /// Returns the number of files with fewer copies than they should have, as of the last check.
+  [[nodiscard]] std::uint64_t get_degraded_file_count() const { return copy_report_.degraded_file_count; }
   void add_faults(std::vector<ComponentFault>& faults) const;
 
  private:
@@ -71,6 +77,8 @@ class StoreSupervisor {
   void add_store_checks(TimePoint now);
   void poll_catalog();
   void start_check(PeriodicCheck& check, TimePoint now);
+  void start_repair(TimePoint now, WallTime wall_time);
+  void add_copy_fault(std::span<const StoreReport> reports, std::vector<ComponentFault>& faults) const;
   [[nodiscard]] CatalogReport get_catalog_report() const;
 
   const NodeId node_;
@@ -80,6 +88,9 @@ class StoreSupervisor {
   CatalogGuard& guard_ = store_.get_guard();
   std::optional<std::uint64_t> catalog_version_;
   std::deque<PeriodicCheck> checks_;  // The catalog's, and then those of the stores.
+  CopyCounts copy_counts_;
+  CopyReport copy_report_;
+  OptionalTime repair_time_ = TimePoint();  // nullopt during a repair. It counts only while copy_counts_ is not empty.
   KnownStores passed_stores_;
   std::optional<std::uint64_t> passed_version_;
   bool may_announce_ = false;

@@ -30,7 +30,8 @@ struct ReceiverCounters {
   std::uint64_t store_backlog_bytes = 0;
   std::uint64_t store_queue_bytes = 0;  ///< The part of store_backlog_bytes that is on the scratch disk.
   std::uint64_t slow_stores = 0;
-  std::uint64_t failed_stores = 0;  ///< Of several stores, those that failed while another one worked.
+  std::uint64_t failed_stores = 0;   ///< Of several stores, those that failed while another one worked.
+  std::uint64_t degraded_files = 0;  ///< The fleet's released files that lack one of their two copies.
   bool is_store_down = false;
   std::string last_store_error;
 };

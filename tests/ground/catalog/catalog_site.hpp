@@ -31,7 +31,8 @@ class CatalogSite {
       std::unique_lock lock(mutex_);
       Process& process = processes_[std::stoul(request.access_key_id)];
       lock.unlock();
-      return process.pass_gate() ? execute() : MockS3Server::make_failure(403, "AccessDenied");
+      const bool is_down = !failing_directory.empty() && request.key.starts_with(failing_directory);
+      return !is_down && process.pass_gate() ? execute() : MockS3Server::make_failure(403, "AccessDenied");
     });
   }
 

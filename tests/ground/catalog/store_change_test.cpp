@@ -85,7 +85,8 @@ TEST(StoreChangeTest, ArchivesOfFilesWithLargeMetadataCanBeReadFromABucket) {
   S3Settings settings = server.get_settings();
   settings.prefix = CatalogSite::get_directory(0) + "/";
   settings.credentials = make_fixed_credentials({"0", "test-password"});
-  require_value(complete_archives(*database, *open_s3_blob_store(settings, {}),
+  require_value(complete_archives(*database,
+                                  StoreTable(std::array{CatalogLocation{open_s3_blob_store(settings, {})}}, {}),
                                   require_value(read_catalog_state(*database)), 0, kStartTime));
   rebuild_catalog(site);
   EXPECT_EQ(site.count_rows("releases"), 70);

@@ -1,0 +1,139 @@
+#include "ground/catalog/copy_rows.hpp"
+
+#include <fmt/ranges.h>
+
+#include "ground/catalog/file_rows.hpp"
+#include "ground/catalog/session_closer.hpp"
+
+namespace crossflow {
+namespace {
+
+constexpr char kIsSameFile[] =
+    "files.tenant = copies.tenant AND files.file_id = copies.file_id AND files.outcome <> 'lost'";
+
+}  // namespace
+
+Statement make_copy_insertion(const Proposal& copy, std::size_t store_index, std::uint64_t session_id,
+                              const char* state, std::int64_t due_time) {
+  const LedgerRecord& record = copy.record;
+  return {
+      "INSERT INTO copies VALUES ($1, $2, $3, $4, $5, $6, $7, $8, $9, $10) ON CONFLICT (tenant, file_id, attempt_id)"
+      " DO UPDATE SET origin_store_id = $6, claim_number = $7, state = $9, due_time = $10"
+      " WHERE copies.state = 'staging'",
+      {record.key.file.tenant, record.key.file.file_id, copy.copy_attempt_id, store_index, session_id,
+       record.store_index, copy.claim_number, get_product_id(record), state, due_time}};
+}
+
+void add_copy_import(const Proposal& proposal, std::size_t store_index, std::uint64_t session_id,
+                     Statements& statements) {
+  const auto& [tenant, file_id] = proposal.record.key.file;
+  if (proposal.is_copy()) {
+    statements.push_back(make_copy_insertion(proposal, store_index, session_id,
+                                             proposal.is_copy_removed ? "removed" : "degraded", /*due_time=*/0));
+    statements.push_back(
+        {"DELETE FROM copies WHERE tenant = $1 AND file_id = $2 AND attempt_id = ''"
+         " AND claim_number = $3",
+         {tenant, file_id, proposal.claim_number}});
+  } else if (proposal.has_copy && proposal.record.release) {
+    statements.push_back(
+        {"INSERT INTO copies SELECT $1, $2, '', $3, 0, $3, $4, '', 'degraded', 0 WHERE NOT EXISTS (SELECT 1 FROM copies"
+         " WHERE tenant = $1 AND file_id = $2 AND claim_number = $4) ON CONFLICT (tenant, file_id, attempt_id)"
+         " DO UPDATE SET claim_number = $4 WHERE copies.claim_number < $4",
+         {tenant, file_id, store_index, proposal.claim_number}});
+  }
+}
+
+Statement make_copy_invalidation(std::size_t store_index, bool is_loss) {
+  return {is_loss ? "UPDATE copies SET due_time = 0, state = CASE state WHEN 'stored' THEN 'degraded' ELSE state END"
+                    " WHERE due_time IS NOT NULL AND $1 IN (store_id, origin_store_id)"
+                  : "UPDATE copies SET due_time = 0 WHERE due_time IS NOT NULL AND store_id = $1",
+          {store_index}};
+}
+
+Statement make_copy_check(const FileKey& key) {
+  return {"UPDATE copies SET due_time = 0 WHERE tenant = $1 AND file_id = $2 AND due_time IS NOT NULL",
+          {key.tenant, key.file_id}};
+}
+
+Result<std::vector<Proposal>> read_session_copies(Database& database, std::uint64_t session_id) {
+  static const std::string kQuery = fmt::format(
+      "SELECT {}, files.claim_number, copies.attempt_id, copies.state = 'removed' FROM copies CROSS JOIN {} WHERE {}"
+      " AND files.claim_number = copies.claim_number AND copies.session_id = $1 AND copies.state <> 'obsolete'"
+      " ORDER BY files.file_number",
+      kFileColumns, kFileTables, kIsSameFile);
+  ASSIGN_OR_RETURN(const auto rows, database.read_rows({kQuery, {session_id}}));
+  std::vector<Proposal> copies;
+  for (const SqlRow& row : rows) {
+    ASSIGN_OR_RETURN(FileRow file, parse_file_row(row));
+    copies.push_back({.record = std::move(file.record),
+                      .claim_number = row[kFileColumnCount].get_unsigned(),
+                      .copy_attempt_id = row[kFileColumnCount + 1].get_text(),
+                      .is_copy_removed = row[kFileColumnCount + 2].get_integer() != 0});
+  }
+  return copies;
+}
+
+Result<> import_orphaned_copies(Database& database, const StoreTable& locations, const CatalogState& state,
+                                const BatchResults& store_results) {
+  if (state.copy_counts.empty()) return {};
+  // A proposal wins only while no later one exists, so the latest copy has the outcome if the file ID has had any.
+  static const std::string kIsOrphan = fmt::format(
+      "due_time = 0 AND copies.state IN ('degraded', 'removed') AND attempt_id <> ''"
+      " AND EXISTS (SELECT 1 FROM stores WHERE stores.store_id = origin_store_id"
+      " AND (stores.state = 'lost' OR copies.claim_number / {} < adoption_epoch))"
+      " AND NOT EXISTS (SELECT 1 FROM files WHERE {} AND files.claim_number >= copies.claim_number)"
+      " AND NOT EXISTS (SELECT 1 FROM copies AS later WHERE later.tenant = copies.tenant"
+      " AND later.file_id = copies.file_id AND later.claim_number > copies.claim_number)"
+      " AND NOT EXISTS (SELECT 1 FROM claims WHERE claims.tenant = copies.tenant AND claims.file_id = copies.file_id)",
+      std::uint64_t{1} << kClaimSequenceBits, kIsSameFile);
+  ASSIGN_OR_RETURN(const auto sessions,
+                   database.read_rows({fmt::format("SELECT node_id, session_id, nonce, archive_store_id FROM sessions"
+                                                   " WHERE session_id IN (SELECT session_id FROM copies WHERE {})"
+                                                   " ORDER BY session_id",
+                                                   kIsOrphan)}));
+  for (const SqlRow& row : sessions) {
+    const StoreRow& store_row = state.stores.at(row[3].get_unsigned());
+    if (!store_row.is_in_service() || !store_results[store_row.identity.index]) continue;
+    BlobStore& store = *locations[store_row.identity.index].store;
+    const SessionName session = parse_session_name(row);
+    const auto archive = read_archive(store, session);
+    if (!archive && archive.error().code != ErrorCode::Corrupt) return tl::make_unexpected(archive.error());
+    ASSIGN_OR_RETURN(const SealedJournal journal, archive && *archive ? **archive : read_journal(store, session));
+    ASSIGN_OR_RETURN(
+        const auto orphans,
+        database.read_rows(
+            {fmt::format("SELECT attempt_id FROM copies WHERE session_id = $1 AND {}", kIsOrphan), {row[1]}}));
+    std::set<std::string> attempt_ids;
+    for (const SqlRow& orphan : orphans) attempt_ids.insert(orphan[0].get_text());
+    Statements statements;
+    FileInsertions insertions(statements);
+    for (const Proposal& copy : journal.proposals) {
+      if (!attempt_ids.contains(copy.copy_attempt_id)) continue;
+      add_winner_import(copy, copy.record.release ? FileOutcome::Release : FileOutcome::Cancel,
+                        {copy.claim_number, /*session_id=*/0, /*entry_number=*/1},
+                        /*is_missing=*/copy.record.release.has_value(), insertions, statements);
+    }
+    insertions.add_releases();
+    RETURN_IF_ERROR(write_in_epoch(database, state.epoch, std::move(statements)));
+  }
+  return {};
+}
+
+Result<std::uint64_t> count_degraded_files(Database& database, const std::set<std::size_t>& failed_indices) {
+  Statement query{"SELECT tenant, file_id, claim_number FROM copies WHERE state = 'degraded'"};
+  if (!failed_indices.empty()) {
+    query = {
+        query.sql +
+            " UNION ALL SELECT tenant, file_id, claim_number FROM copies WHERE due_time IS NOT NULL"
+            " AND state = 'stored' AND ($1 LIKE '%,' || store_id || ',%' OR $1 LIKE '%,' || origin_store_id || ',%')",
+        {fmt::format(",{},", fmt::join(failed_indices, ","))}};
+  }
+  query.sql = fmt::format(
+      "SELECT COUNT(DISTINCT file_number) FROM ({}) AS copies CROSS JOIN files WHERE {}"
+      " AND files.claim_number = copies.claim_number AND outcome <> 'cancel'",
+      query.sql, kIsSameFile);
+  ASSIGN_OR_RETURN(const auto rows, database.read_rows(std::move(query)));
+  return rows.at(0)[0].get_unsigned();
+}
+
+}  // namespace crossflow

@@ -1,0 +1,284 @@
+// Two copies: a node fails at every operation of a release or a repair, and a store is then lost.
+#include <gmock/gmock.h>
+
+#include "ground/catalog/archives.hpp"
+#include "ground/catalog/copy_rows.hpp"
+#include "ground/store/release_content.hpp"
+#include "testbed/fault_trials/file_tree.hpp"
+#include "tests/ground/catalog/catalog_site.hpp"
+
+namespace crossflow {
+namespace {
+
+using testing::HasSubstr;
+
+const FileKey kKey{"acme", "scene"};
+const SampleFile kSmallFile{kKey, 1, 1000};
+const SampleFile kLargeFile{kKey, 2, 3000, 2000};
+
+class SecondCopyTest : public testing::TestWithParam<std::string> {
+ protected:
+  void start_site(std::uint64_t seed = 1) {
+    store.reset();
+    site.emplace(GetParam(), seed, &server_);
+    store = site->start_process();
+    require_value(store->get_guard().set_copy_count("", 2));
+  }
+
+  /// Runs the checks that are due within an hour.
+  CopyReport repair_copies() {
+    for (std::size_t index = 0; index < GetParam().size(); ++index) std::ignore = store->get_guard().check_store(index);
+    now_ += 1h;
+    for (int count = 0; count < 10; ++count) {
+      const CopyReport report = require_value(store->repair_copies(now_));
+      if (!report.has_more) return report;
+    }
+    ADD_FAILURE() << "the repair does not end";
+    return {};
+  }
+
+  void lose_store(std::size_t index, bool loses_catalog) {
+    site->failing_directory = CatalogSite::get_directory(index);
+    if (loses_catalog) site->catalog.restore_snapshot(SimulatedDisk(0));
+    store = site->start_process();
+    if (loses_catalog) {
+      require_value(store->get_guard().adopt_stores(std::nullopt, /*may_create=*/false, index));
+    } else {
+      require_value(store->get_guard().retire_store(index, /*is_lost=*/true));
+    }
+  }
+
+  /// Returns the working stores that hold the content of `file`, under any name.
+  StoreIndices list_holders(const SampleFile& file) {
+    StoreIndices holders;
+    for (std::size_t index = 0; index < GetParam().size(); ++index) {
+      if (store->get_guard().get_report().stores[index].use == StoreUse::Lost) continue;
+      BlobStore& blobs = *store->get_guard().get_locations()[index].store;
+      std::vector<std::string> paths{"acme/" + file.key.file.file_id + "/" + file.release.name};
+      for (const std::string& name : blobs.list_entries("objects/acme").value_or(std::vector<std::string>()))
+        paths.push_back(".crossflow/objects/acme/" + name);
+      for (const std::string& path : paths) {
+        const auto content = blobs.open_release(path);
+        if (content && verify_content(**content, file.release)) holders.insert(index);
+      }
+    }
+    return holders;
+  }
+
+  /// Returns the directory stores, lost or not, in which the tenant can see the file.
+  StoreIndices list_publishers() {
+    StoreIndices indices;
+    for (std::size_t index = 0; index < GetParam().size(); ++index) {
+      if (site->observer->has_path(CatalogSite::get_directory(index) + "/acme/scene") == true) indices.insert(index);
+    }
+    return indices;
+  }
+
+  std::vector<std::string> list_lost_ids() {
+    const LossReport report = require_value(read_losses(site->catalog.get_database(), 0, 100));
+    EXPECT_TRUE(report.is_complete);
+    std::vector<std::string> file_ids;
+    for (const LossReport::File& file : report.files) file_ids.push_back(file.key.file_id);
+    return file_ids;
+  }
+
+  /// Calls `check_site` after a power loss has interrupted `run_task` at each of its operations.
+  void interrupt_at_every_operation(const auto& prepare_site, const auto& run_task, const auto& check_site) {
+    const int step = GetParam().find('s') == std::string::npos ? 1 : 2;
+    bool is_interrupted = true;
+    for (int count = 1; is_interrupted && !HasFailure(); count += step) {
+      SCOPED_TRACE(fmt::format("operation {}", count));
+      start_site(count);
+      prepare_site();
+      const auto remaining_count = std::make_shared<int>(INT_MAX);
+      store = site->start_process({[=] { return --*remaining_count > 0; }});
+      require_value(store->get_guard().check_catalog());
+      *remaining_count = count;
+      run_task();
+      is_interrupted = *remaining_count <= 0;
+      site->lose_power();
+      store = site->start_process();
+      check_site(count);
+    }
+  }
+
+  [[nodiscard]] WallTime get_later_time() const { return now_ + 1h; }
+
+ private:
+  MockS3Server server_;
+  WallTime now_ = kStartTime;
+
+ protected:
+  std::optional<CatalogSite> site;
+  std::unique_ptr<CatalogStore> store;
+};
+
+INSTANTIATE_TEST_SUITE_P(, SecondCopyTest, testing::Values("ddd", "dss"),
+                         [](const auto& parameter) { return parameter.param; });
+
+TEST_P(SecondCopyTest, ReleaseSurvivesTheLossOfAnyStoreAfterAPowerLossAtEveryOperation) {
+  for (const SampleFile* file : {&kSmallFile, &kLargeFile}) {
+    for (const bool loses_catalog : {false, true}) {
+      SCOPED_TRACE(fmt::format("size {}, loses_catalog {}", file->release.size, loses_catalog));
+      Result<LedgerRecord> receipt;
+      const auto check_site = [&](int count) {
+        const StoreIndices publishers = list_publishers();
+        const std::size_t lost_index = publishers.empty() || count % 4 == 0 ? count / 2 % 3 : *publishers.begin();
+        require_value(store->get_guard().check_catalog());
+        if (receipt || !publishers.empty()) {
+          EXPECT_EQ(list_holders(*file).size(), 2);
+        }
+        lose_store(lost_index, loses_catalog);
+        EXPECT_EQ(repair_copies().degraded_file_count, 0);
+        const auto record = require_value(store->read_record(kKey));
+        EXPECT_TRUE(record || (!receipt && publishers.empty()));
+        if (record) {
+          EXPECT_EQ(list_holders(*file).size(), 2);
+        }
+        std::ignore = file->deliver_file(*store);  // This try may find that progress was revoked.
+        const LedgerRecord repetition = require_value(file->deliver_file(*store));
+        EXPECT_EQ(repetition, record.value_or(repetition));
+        EXPECT_EQ(list_holders(*file).size(), 2);
+        EXPECT_EQ(site->count_rows("releases"), 1);
+        EXPECT_LE(list_publishers().size(), 1);
+        EXPECT_THAT(list_lost_ids(), testing::IsEmpty());
+      };
+      interrupt_at_every_operation([] {}, [&] { receipt = file->deliver_file(*store); }, check_site);
+    }
+  }
+}
+
+TEST_P(SecondCopyTest, RepairResumesAfterAPowerLossAtEveryOperation) {
+  interrupt_at_every_operation(
+      [&] { lose_store(require_value(kLargeFile.deliver_file(*store)).store_index, /*loses_catalog=*/false); },
+      [&] { std::ignore = store->repair_copies(get_later_time()); },
+      [&](int /*count*/) {
+        repair_copies();
+        EXPECT_EQ(repair_copies().degraded_file_count, 0);
+        EXPECT_EQ(list_holders(kLargeFile).size(), 2);
+        EXPECT_EQ(site->count_rows("copies"), 2);
+      });
+}
+
+TEST_P(SecondCopyTest, CancellationsSurviveTheLossOfAnyStoreWithTheCatalog) {
+  for (std::size_t index = 0; index < 3; ++index) {
+    start_site();
+    require_value(store->cancel_file(kSmallFile.key));
+    require_value(store->cancel_product({"acme", "order"}));
+    lose_store(index, /*loses_catalog=*/true);
+    EXPECT_FALSE(require_value(kSmallFile.deliver_file(*store)).release);
+    EXPECT_GT(site->count_rows("cancelled_products"), 0);
+    EXPECT_EQ(store->get_guard().get_report().copy_counts, (CopyCounts{{"", 2}}));
+  }
+}
+
+TEST_P(SecondCopyTest, TakenFileLosesItsCopyAndIsNotLostWithItsStore) {
+  for (const bool loses_catalog : {false, true}) {
+    start_site();
+    const LedgerRecord record = require_value(kSmallFile.deliver_file(*store));
+    repair_copies();
+    EXPECT_EQ(list_holders(kSmallFile).size(), 2);
+    site->take_releases(kKey, kSmallFile.release.name);
+    repair_copies();
+    EXPECT_THAT(list_holders(kSmallFile), testing::IsEmpty());
+    lose_store(record.store_index, loses_catalog);
+    EXPECT_EQ(repair_copies().degraded_file_count, 0);
+    EXPECT_THAT(list_lost_ids(), testing::IsEmpty());
+    EXPECT_EQ(require_value(kSmallFile.deliver_file(*store)), record);
+    repair_copies();
+    EXPECT_THAT(list_holders(kSmallFile), testing::IsEmpty());
+  }
+}
+
+TEST_P(SecondCopyTest, CopyIsReplacedAfterItsStoreIsLostOrRetired) {
+  for (const std::string_view event : {"loss", "loss with the catalog", "retirement"}) {
+    SCOPED_TRACE(event);
+    start_site();
+    const std::size_t own_index = require_value(kLargeFile.deliver_file(*store)).store_index;
+    StoreIndices holders = list_holders(kLargeFile);
+    holders.erase(own_index);
+    const std::size_t index = *holders.begin();
+    if (event == "retirement") {
+      EXPECT_EQ(require_value(store->get_guard().retire_store(index, /*is_lost=*/false)).copy_count, 1);
+      repair_copies();
+      EXPECT_EQ(require_value(store->get_guard().retire_store(index, /*is_lost=*/false)).use, StoreUse::Retired);
+    } else {
+      lose_store(index, event != "loss");
+      EXPECT_EQ(require_value(count_degraded_files(site->catalog.get_database(), {})), 1);
+      EXPECT_THAT(describe_result(kLargeFile.deliver_file(*store)), HasSubstr("waits for the repair"));
+      EXPECT_EQ(repair_copies().degraded_file_count, 0);
+    }
+    EXPECT_EQ(list_holders(kLargeFile), (StoreIndices{own_index, 3 - own_index - index}));
+    EXPECT_THAT(describe_result(store->get_guard().retire_store(own_index, /*is_lost=*/false)), HasSubstr("store add"));
+    lose_store(own_index, /*loses_catalog=*/true);
+    EXPECT_EQ(repair_copies().degraded_file_count, 1);
+    EXPECT_EQ(list_holders(kLargeFile).size(), 1);
+    EXPECT_THAT(list_lost_ids(), testing::IsEmpty());
+  }
+}
+
+class DirectoryCopyTest : public SecondCopyTest {
+ protected:
+  void damage_file(const std::string& path) {
+    require_value(require_value(site->observer->open_file(path, OpenMode::Write))->write_bytes(0, Bytes(8)));
+  }
+  std::string find_copy(std::size_t index) {
+    const std::string directory = CatalogSite::get_directory(index) + "/.crossflow/objects/acme";
+    return directory + "/" + require_value(site->observer->list_directory(directory)).at(0);
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(, DirectoryCopyTest, testing::Values("dd"));
+
+TEST_P(DirectoryCopyTest, OneWorkingStoreReleasesOnlyTheFilesThatNeedOneCopy) {
+  start_site();
+  site->failing_directory = CatalogSite::get_directory(1);
+  EXPECT_THAT(describe_result(store->probe_write_access(1)), HasSubstr("only one store works"));
+  require_value(store->get_guard().set_copy_count("other", 1));
+  for (const SampleFile* file : {&kSmallFile, &kLargeFile}) EXPECT_FALSE(file->deliver_file(*store));
+  EXPECT_FALSE(store->cancel_file(kSmallFile.key));
+  EXPECT_THAT(list_holders(kSmallFile), testing::IsEmpty());
+  EXPECT_TRUE(SampleFile({"other", "scene"}, 3, 100).deliver_file(*store));
+  EXPECT_TRUE(store->probe_write_access(1));
+  EXPECT_EQ(site->count_rows("files"), 1);
+  require_value(store->get_guard().retire_store(1, /*is_lost=*/true));
+  EXPECT_THAT(describe_result(store->get_guard().set_copy_count("third", 2)), HasSubstr("store add"));
+}
+
+TEST_P(DirectoryCopyTest, RestoredStoreDoesNotCostAFileItsCopy) {
+  start_site();
+  const FileTree backups[] = {read_tree(*site->observer, "store-0"), read_tree(*site->observer, "store-1")};
+  const LedgerRecord record = require_value(kSmallFile.deliver_file(*store));
+  const std::string directory = CatalogSite::get_directory(record.store_index);
+  require_value(remove_tree(*site->observer, directory));
+  write_tree(*site->observer, directory, backups[record.store_index]);
+  std::ignore = store->repair_copies(get_later_time());
+  EXPECT_EQ(list_holders(kSmallFile).size(), 1);
+  require_value(store->get_guard().adopt_stores(std::nullopt, /*may_create=*/false));
+  EXPECT_EQ(repair_copies().degraded_file_count, 0);
+  EXPECT_EQ(list_holders(kSmallFile).size(), 2);
+  EXPECT_THAT(list_lost_ids(), testing::IsEmpty());
+  EXPECT_EQ(require_value(kSmallFile.deliver_file(*store)), record);
+}
+
+TEST_P(DirectoryCopyTest, DeletedCopyIsReplaced) {
+  start_site();
+  require_value(site->observer->remove_path(find_copy(1 - require_value(kSmallFile.deliver_file(*store)).store_index)));
+  EXPECT_EQ(repair_copies().degraded_file_count, 0);
+  EXPECT_EQ(list_holders(kSmallFile).size(), 2);
+}
+
+TEST_P(DirectoryCopyTest, FileWhoseLastCopyIsDamagedIsListedAsLost) {
+  start_site();
+  const std::size_t index = require_value(kSmallFile.deliver_file(*store)).store_index;
+  damage_file(find_copy(1 - index));
+  require_value(store->get_guard().add_store("added"));
+  lose_store(index, /*loses_catalog=*/false);
+  repair_copies();
+  repair_copies();
+  EXPECT_THAT(list_lost_ids(), testing::ElementsAre("scene"));
+  EXPECT_THAT(describe_result(kSmallFile.deliver_file(*store)), HasSubstr("is absent"));
+}
+
+}  // namespace
+}  // namespace crossflow
