@@ -60,12 +60,17 @@ def main() -> None:
     parser.add_argument("socket")
     parser.add_argument("tenant")
     parser.add_argument("file", type=Path)
+    parser.add_argument("--priority", default="normal", help="bulk, normal or urgent")
+    parser.add_argument("--evictable", action="store_const", const="true", help="may yield to a higher priority")
+    parser.add_argument("--expire", help="a duration such as 48h, or a time")
     arguments = parser.parse_args()
     if not arguments.file.is_file():
         parser.error(f"{arguments.file} is not a regular file")
 
     file_id = uuid.uuid4().hex  # Repeating the submission with this ID is safe.
-    query = urlencode({"tenant": arguments.tenant, "file_id": file_id, "name": arguments.file.name})
+    options = {key: vars(arguments)[key] for key in ("tenant", "priority", "evictable", "expire")}
+    parameters = options | {"file_id": file_id, "name": arguments.file.name}
+    query = urlencode({key: value for key, value in parameters.items() if value is not None})
     transfer = send_request(arguments.socket, "POST", f"/v1/transfers?{query}", arguments.file)
     status_target = f"/v1/transfers/{quote(arguments.tenant)}/{file_id}?timeout_s=60"
     while transfer["finished_time"] is None:

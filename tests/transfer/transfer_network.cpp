@@ -128,7 +128,12 @@ Result<AcceptedFile> TransferNetwork::try_submit_file(const TestFile& file) {
   Source& source = sources[file.source_index];
   TestContentReader contents(file.seed, file.size);
   ASSIGN_OR_RETURN(AcceptedFile accepted,
-                   source.intake->accept_file({file.tenant, file.file_id, file.name, file.priority, file.size},
+                   source.intake->accept_file({.tenant = file.tenant,
+                                               .file_id = file.file_id,
+                                               .name = file.name,
+                                               .priority = file.priority,
+                                               .size = file.size,
+                                               .removal = file.removal},
                                               contents, [this] { return WallClock{}.to_wall_time(now); }));
   source.sender->handle_accepted(accepted, now);
   return accepted;

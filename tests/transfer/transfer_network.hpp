@@ -60,6 +60,7 @@ struct TestFile {
   std::string tenant = "alpha";
   std::string name = "image.raw";
   std::size_t source_index = 0;
+  RemovalTerms removal;
 
   [[nodiscard]] TransferKey get_key() const { return {tenant, file_id}; }
 };

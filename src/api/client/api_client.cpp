@@ -35,6 +35,8 @@ std::string make_submit_target(const SubmitRequest& request) {
     const double seconds = to_seconds(*request.deadline - WallTime::clock::now());
     add_parameter(target, "deadline_s", fmt::format("{:.3f}", std::max(seconds, 0.0)));
   }
+  if (request.removal.is_evictable) add_parameter(target, "evictable", "true");
+  if (request.removal.has_expiry()) add_parameter(target, "expire", format_expiry(request.removal));
   for (const auto& [key, value] : request.metadata)
     add_parameter(target, std::string(kMetadataParameterPrefix) + key, value);
   return target;

@@ -81,6 +81,8 @@ std::string format_transfer_details(const TransferReport& report) {
   add_line("sha256", to_hex(status.content_hash));
   add_line("accepted", format_timestamp(status.accepted_time));
   if (status.deadline) add_line("deadline", format_timestamp(*status.deadline));
+  if (status.removal.is_evictable) add_line("evictable", "yes");
+  add_line("expire", format_expiry(status.removal));
   if (status.finished_time) add_line("finished", format_timestamp(*status.finished_time));
   return text;
 }

@@ -21,6 +21,8 @@ struct SendOptions {
   bool assumes_finished = false;  ///< Applies to a pipe, and to a file whose writers the kernel does not reveal.
   std::optional<double> timeout_seconds;
   std::optional<std::string> deadline;  ///< Seconds from now, or an RFC 3339 time.
+  std::optional<std::string> expiry;    ///< See parse_expiry().
+  bool is_evictable = false;
   std::optional<std::size_t> job_count;
 };
 

@@ -74,6 +74,8 @@ StatisticFields<SenderCounters> get_statistic_fields(const SenderCounters&) {
       {"acknowledged_files", Counter, &Record::acknowledged_files, "Files with a verified receipt."},
       {"acknowledged_bytes", Counter, &Record::acknowledged_bytes, "Bytes of files with a verified receipt."},
       {"cancelled_files", Counter, &Record::cancelled_files, "Files whose cancellation the ground confirmed."},
+      {"evicted_files", Counter, &Record::evicted_files, "Files whose eviction the ground confirmed."},
+      {"expired_files", Counter, &Record::expired_files, "Files whose expiry the ground confirmed."},
       {"conflicting_files", Counter, &Record::conflicting_files, "Files whose ID the ground has with other contents."},
       {"failed_files", Counter, &Record::failed_files, "Files that are damaged in the spool."},
       {"open_transfers", Gauge, &Record::open_transfers, "Transfers that are not final."},

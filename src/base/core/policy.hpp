@@ -12,9 +12,10 @@
 namespace crossflow {
 
 struct TenantTerms {
-  double weight = 1;                           ///< Bargaining power.
-  Rate min_rate;                               ///< Disagreement point.
-  std::optional<ByteCount> spool_quota_bytes;  ///< Per satellite; nullopt selects the spool's default quota.
+  double weight = 1;                             ///< Bargaining power.
+  Rate min_rate;                                 ///< Disagreement point.
+  std::optional<ByteCount> spool_quota_bytes;    ///< Per satellite; nullopt selects the spool's default quota.
+  std::optional<ByteCount> spool_reserve_bytes;  ///< Per satellite: what the other tenants must leave.
 
   bool operator==(const TenantTerms&) const = default;
 };

@@ -38,6 +38,10 @@ void add_send_command(CLI::App& app, int& exit_code) {
   command->add_option("paths", options->paths, "Files, directories, or - for standard input")->required();
   command->add_option("-p,--priority", options->priority, "bulk, normal or urgent")->capture_default_str();
   command->add_option("--deadline", options->deadline, "Seconds from now, or a time such as 2027-03-01T12:00:00Z");
+  command->add_flag("--evictable", options->is_evictable,
+                    "Let a full spool delete the files for the tenant's files of higher priority");
+  command->add_option("--expire", options->expiry,
+                      "Delete undelivered files after a duration such as 48h, or at a time");
   command->add_option("--file-id", options->file_id, "ID of a single file; repeating the command is then safe");
   command->add_option("--name", options->name, "Name of a single file on the ground");
   command->add_option("-m,--metadata", options->metadata, "KEY=VALUE for the manifest; repeatable")

@@ -26,6 +26,8 @@ constexpr FieldOption kFieldOptions[] = {
     {SettingField::Weight, "--weight", "The tenant's bargaining power"},
     {SettingField::MinRate, "--min-rate-mbps", "The rate that is granted before the surplus is shared"},
     {SettingField::SpoolQuota, "--spool-quota", "The spool bytes that the tenant may use on each satellite"},
+    {SettingField::SpoolReserve, "--spool-reserve",
+     "The spool bytes that other tenants must leave it on each satellite"},
 };
 
 /// CLI11's own converters refuse a fraction or round to six digits.
@@ -43,7 +45,8 @@ std::string convert_size_to_bytes(const std::string& text) {
 
 Result<> change_policy(const PolicyOptions& options) {
   if (options.values.empty())
-    return make_error(ErrorCode::InvalidArgument, "give at least one of --weight, --min-rate-mbps and --spool-quota");
+    return make_error(ErrorCode::InvalidArgument,
+                      "give at least one of --weight, --min-rate-mbps, --spool-quota and --spool-reserve");
   std::vector<TenantSetting> settings;
   for (const auto& [field, value] : options.values)
     settings.push_back({{options.tenant, options.domain, field}, value});
@@ -64,7 +67,8 @@ void add_policy_commands(CLI::App& app, int& exit_code) {
     set->add_option_function<double>(name, set_value, description);
     unset->add_flag_callback(name, [set_value] { set_value(std::nullopt); }, description);
   }
-  set->get_option("--spool-quota")->transform(convert_size_to_bytes)->type_name("SIZE (50GB)");
+  for (const char* name : {"--spool-quota", "--spool-reserve"})
+    set->get_option(name)->transform(convert_size_to_bytes)->type_name("SIZE (50GB)");
   for (CLI::App* const command : {set, unset}) {
     command->add_option("tenant", options->tenant, "The tenant")->required();
     command->add_option("--domain", options->domain, "Limit the change to the satellites of this domain");

@@ -182,6 +182,9 @@ WatchSettings& read_watch(ConfigurationTable& table, NodeConfiguration& configur
   if (const Result<> valid = validate_tenant_name(watch.tenant); !valid)
     table.reject_key("tenant", valid.error().message);
   watch.priority = table.get_parsed("priority", parse_priority).value_or(watch.priority);
+  watch.removal = table.get_parsed("expire", parse_expiry).value_or(RemovalTerms());
+  if (watch.removal.expiry_time) table.reject_key("expire", R"(expected a duration such as "48h", not a time)");
+  watch.removal.is_evictable = table.get_bool("evictable").value_or(false);
   watch.removes_files = table.get_bool("move").value_or(false);
   if (table.has_key("settle_s")) watch.completion = CompletionMode::Close;
   if (table.has_key("marker")) watch.completion = CompletionMode::Marker;

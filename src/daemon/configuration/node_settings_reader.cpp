@@ -54,7 +54,8 @@ FleetPolicy read_tenants(ConfigurationTable& root) {
     TenantTerms& terms = domain ? policy[name].domain_terms[*domain] : policy[name].fleet_terms;
     terms = {.weight = table.get_number("weight", 1e-9, 1e9).value_or(terms.weight),
              .min_rate = Rate::from_megabits_per_second(table.get_number("min_rate_mbps", 0, 1e9).value_or(0)),
-             .spool_quota_bytes = table.get_integer("spool_quota_bytes", 0)};
+             .spool_quota_bytes = table.get_integer("spool_quota_bytes", 0),
+             .spool_reserve_bytes = table.get_integer("spool_reserve_bytes", 0)};
   });
   // A domain's entry must not admit its tenant to the other domains.
   for (auto& [name, tenant] : policy) {

@@ -27,7 +27,8 @@ Json to_terms_json(const std::string& tenant, const std::string& domain, const T
           {"domain", to_domain_json(domain)},
           {"weight", terms.weight},
           {"min_rate_mbps", terms.min_rate.to_megabits_per_second()},
-          {"spool_quota_bytes", to_nullable(terms.spool_quota_bytes)}};
+          {"spool_quota_bytes", to_nullable(terms.spool_quota_bytes)},
+          {"spool_reserve_bytes", to_nullable(terms.spool_reserve_bytes)}};
 }
 
 Json to_plan_json(const PlanId& plan) {

@@ -18,7 +18,7 @@ bool is_successor(const VersionVector& later, const VersionVector& earlier) {
 }
 
 Result<TenantSetting> read_setting(const fleet::Setting& message) {
-  if (message.field() > static_cast<std::uint32_t>(SettingField::SpoolQuota)) {
+  if (message.field() > static_cast<std::uint32_t>(SettingField::SpoolReserve)) {
     return make_error(ErrorCode::UnsupportedFormat, "the document sets the unknown field {}", message.field());
   }
   TenantSetting setting{{message.tenant(), message.domain(), static_cast<SettingField>(message.field())}};

@@ -13,7 +13,7 @@ struct FieldDescription {
 
 /// Indexed by SettingField.
 constexpr FieldDescription kFields[] = {
-    {"weight", 1e-6, 1e6}, {"min_rate_mbps", 0, 1e7}, {"spool_quota_bytes", 0, 9e15}};
+    {"weight", 1e-6, 1e6}, {"min_rate_mbps", 0, 1e7}, {"spool_quota_bytes", 0, 9e15}, {"spool_reserve_bytes", 0, 9e15}};
 
 void set_field(TenantTerms& terms, SettingField field, double value) {
   switch (field) {
@@ -25,6 +25,9 @@ void set_field(TenantTerms& terms, SettingField field, double value) {
       break;
     case SettingField::SpoolQuota:
       terms.spool_quota_bytes = static_cast<std::uint64_t>(value);
+      break;
+    case SettingField::SpoolReserve:
+      terms.spool_reserve_bytes = static_cast<std::uint64_t>(value);
       break;
   }
 }
@@ -59,10 +62,12 @@ FleetPolicy apply_settings(FleetPolicy policy, std::span<const TenantSetting> se
                              ? tenant.fleet_terms
                              : tenant.domain_terms.try_emplace(key.domain, tenant.fleet_terms).first->second;
     set_field(terms, key.field, *value);
-    if (key.domain.empty() && key.field == SettingField::SpoolQuota) {
-      // A configured domain row that states no quota must not exempt its domain from the tenant's quota.
+    if (key.domain.empty() && key.field >= SettingField::SpoolQuota) {
+      // A configured domain row that states no quota or reserve must not exempt its domain from the tenant's.
+      const auto member =
+          key.field == SettingField::SpoolQuota ? &TenantTerms::spool_quota_bytes : &TenantTerms::spool_reserve_bytes;
       for (auto& [domain, domain_terms] : tenant.domain_terms) {
-        if (!domain_terms.spool_quota_bytes) domain_terms.spool_quota_bytes = terms.spool_quota_bytes;
+        if (!(domain_terms.*member)) domain_terms.*member = terms.*member;
       }
     }
   }

@@ -9,9 +9,9 @@
 
 namespace crossflow {
 
-enum class SettingField : std::uint8_t { Weight, MinRate, SpoolQuota };
+enum class SettingField : std::uint8_t { Weight, MinRate, SpoolQuota, SpoolReserve };
 
-/// Returns the field's key in configuration files, which states its unit: weight, min_rate_mbps or spool_quota_bytes.
+/// Returns the field's key in configuration files, which states its unit, such as min_rate_mbps.
 std::string_view to_string(SettingField field);
 
 struct SettingKey {

@@ -318,7 +318,7 @@ Result<> show_policy(const FleetOptions& options) {
   }
   fmt::print("Policy {} on {}\n", format_cell(report.at("policy_hash")), format_cell(report.at("node")));
   print_table("In effect (this node's configuration, then the published settings)", report.at("tenants"),
-              {"tenant", "domain", "weight", "min_rate_mbps", "spool_quota_bytes"});
+              {"tenant", "domain", "weight", "min_rate_mbps", "spool_quota_bytes", "spool_reserve_bytes"});
   Json applied;
   Json overridden;
   for (const Json& setting : report.at("settings"))

@@ -35,6 +35,7 @@ FileSource::FileSource(const NodeSettings& settings, const NodeEnvironment& envi
       .striped_file_bytes = settings.striped_file_bytes,
       .poll_interval = settings.poll_interval,
       .wall_clock = environment.wall_clock,
+      .queries_ground_clock = true,
       .payload = &payload};
   sender_ = Sender::create(sender_settings, *spool_, environment.credentials, executor_,
                            derive_seed(environment, SeedLabel::Sender), now);

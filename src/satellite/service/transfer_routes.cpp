@@ -2,6 +2,7 @@
 
 #include "api/common/api_json.hpp"
 #include "api/common/protected_files.hpp"
+#include "base/core/enum_names.hpp"
 #include "daemon/http/request_parameters.hpp"
 #include "daemon/runtime/log.hpp"
 #include "satellite/service/attached_file.hpp"
@@ -41,6 +42,12 @@ Result<HttpResponse> submit_file(TransferService& service, ProtectedFiles& prote
       return make_error(ErrorCode::InvalidArgument, "deadline and deadline_s exclude each other");
     ASSIGN_OR_RETURN(submission.deadline, parse_deadline_time("deadline", *time, WallTime::clock::now()));
   }
+  if (const std::optional<std::string> expiry = request.find_parameter("expire")) {
+    ASSIGN_OR_RETURN(submission.removal, parse_expiry(*expiry));
+  }
+  static constexpr std::string_view kBooleanNames[] = {"false", "true"};
+  ASSIGN_OR_RETURN(submission.removal.is_evictable,
+                   parse_enum<bool>("evictable", kBooleanNames, request.find_parameter("evictable").value_or("false")));
   for (const auto& [name, value] : request.query) {
     if (name.starts_with(kMetadataParameterPrefix))
       submission.metadata[name.substr(kMetadataParameterPrefix.size())] = value;
@@ -177,7 +184,7 @@ void add_transfer_routes(HttpRouter& router, TransferService* service, const std
     router.add_route({method, path, std::move(parameters), checked_handler, /*admits_tenants=*/true});
   };
   add_route("POST", "/v1/transfers",
-            {"tenant", "file_id", "name", "priority", "deadline", "deadline_s", "descriptor",
+            {"tenant", "file_id", "name", "priority", "deadline", "deadline_s", "evictable", "expire", "descriptor",
              std::string(kMetadataParameterPrefix)},
             make_submit_handler(on_refusal));
   add_route("GET", "/v1/transfers", {"tenant", "state", "product", "after", "limit"}, list_transfers);

@@ -1,6 +1,7 @@
 #include "satellite/spool/record_table.hpp"
 
 #include <algorithm>
+#include <ranges>
 
 namespace crossflow {
 
@@ -32,7 +33,15 @@ void RecordTable::update_totals(const StoredRecord& stored, int sign) {
   totals_.lost_record_count += stored.is_lost ? factor : 0;
   totals_.inline_bytes += factor * record.handle.inline_bytes;
   totals_.pending_index_bytes += factor * count_pending_frames(record.status) * estimate_index_frame_bytes(record);
-  if (record.status.state != SpoolState::Active || record.status.is_paused) return;
+  if (record.status.state != SpoolState::Active) return;
+  if (record.removal.is_evictable) {
+    EvictableFiles& files = evictable_files_[{record.key.tenant, record.status.priority}];
+    const std::pair key(stored.is_started, record.handle.sequence);
+    files.bytes += factor * record.size;
+    files.order.erase(key);
+    if (sign > 0) files.order.insert(key);
+  }
+  if (record.status.is_paused) return;
   std::int64_t& active_count = active_counts_[record.key.tenant];
   active_count += sign;
   if (active_count == 0) active_counts_.erase(record.key.tenant);
@@ -41,6 +50,49 @@ void RecordTable::update_totals(const StoredRecord& stored, int sign) {
 bool RecordTable::has_active_files(const std::string& tenant) const {
   const std::lock_guard lock(mutex_);
   return active_counts_.contains(tenant);
+}
+
+void RecordTable::mark_started(const FileKey& key) {
+  const std::lock_guard lock(mutex_);
+  const auto position = records_by_key_.find(key);
+  if (position == records_by_key_.end() || position->second->is_started) return;
+  update_totals(*position->second, -1);
+  position->second->is_started = true;
+  update_totals(*position->second, 1);
+}
+
+std::uint64_t RecordTable::count_evictable_bytes(const std::string& tenant, std::uint8_t priority) const {
+  const std::lock_guard lock(mutex_);
+  std::uint64_t byte_count = 0;
+  const auto end = evictable_files_.lower_bound({tenant, priority});
+  for (auto files = evictable_files_.lower_bound({tenant, 0}); files != end; ++files) byte_count += files->second.bytes;
+  return byte_count;
+}
+
+std::vector<SpoolRecord> RecordTable::select_evicted_files(const std::string& tenant, std::uint8_t priority,
+                                                           std::uint64_t byte_count, bool needs_blocks) const {
+  const std::lock_guard lock(mutex_);
+  std::vector<const SpoolRecord*> candidates;
+  std::uint64_t freed_bytes = 0;
+  const auto end = evictable_files_.lower_bound({tenant, priority});
+  for (auto files = evictable_files_.lower_bound({tenant, 0}); files != end; ++files) {
+    for (const auto& [is_started, sequence] : files->second.order) {
+      if (freed_bytes >= byte_count) break;
+      const SpoolRecord& record = records_.at(sequence).record;
+      if (!needs_blocks || (record.handle.content_file != 0 && !record.is_clone))
+        freed_bytes += candidates.emplace_back(&record)->size;
+    }
+  }
+  std::vector<SpoolRecord> selected;
+  if (freed_bytes < byte_count) return selected;
+  for (const SpoolRecord* record : candidates | std::views::reverse) {
+    if (freed_bytes - record->size >= byte_count) {
+      freed_bytes -= record->size;
+    } else {
+      selected.push_back(*record);
+    }
+  }
+  return selected;
 }
 
 void RecordTable::erase_record(std::int64_t sequence) {

@@ -29,11 +29,19 @@ class RecordTable {
   /// Waits until no other thread has locked `key`.
   void lock_key(const FileKey& key);
   void unlock_key(const FileKey& key);
+  void mark_started(const FileKey& key);
 
   [[nodiscard]] std::optional<SpoolRecord> find_record(const FileKey& key) const;
   [[nodiscard]] std::optional<StoredRecord> find_stored_record(const FileKey& key) const;
   [[nodiscard]] std::vector<SpoolRecord> list_records(const SpoolQuery& query) const;
   [[nodiscard]] bool has_active_files(const std::string& tenant) const;
+  /// Returns the bytes of the tenant's evictable files whose priority is below `priority`.
+  [[nodiscard]] std::uint64_t count_evictable_bytes(const std::string& tenant, std::uint8_t priority) const;
+  /// Returns such files that together have `byte_count` bytes and of which none is superfluous, or none at all. It
+  /// prefers the lowest priority, then files that have not started, then the oldest. With `needs_blocks`, it omits the
+  /// files whose deletion may free no block of the volume.
+  [[nodiscard]] std::vector<SpoolRecord> select_evicted_files(const std::string& tenant, std::uint8_t priority,
+                                                              std::uint64_t byte_count, bool needs_blocks) const;
   /// Returns an index that restores the table.
   [[nodiscard]] Bytes encode_index() const;
 
@@ -49,6 +57,11 @@ class RecordTable {
   [[nodiscard]] Totals get_totals() const;
 
  private:
+  struct EvictableFiles {
+    std::uint64_t bytes = 0;
+    std::set<std::pair<bool, std::int64_t>> order;  ///< is_started and the sequence.
+  };
+
   /// `sign` is 1 for a record that is added, and -1 for one that is removed.
   void update_totals(const StoredRecord& stored, int sign);
   void erase_record(std::int64_t sequence);
@@ -64,7 +77,8 @@ class RecordTable {
   std::uint64_t history_memory_bytes_ = 0;
   std::int64_t last_sequence_ = 0;
   Totals totals_;
-  std::map<std::string, std::int64_t> active_counts_;  ///< By tenant, without zeros.
+  std::map<std::string, std::int64_t> active_counts_;                               ///< By tenant, without zeros.
+  std::map<std::pair<std::string, std::uint8_t>, EvictableFiles> evictable_files_;  ///< By tenant and priority.
 };
 
 }  // namespace crossflow

@@ -79,14 +79,17 @@ class DiskSpool final : public Spool, private UploadTarget, private MigrationTar
   }
 
   Result<std::unique_ptr<SpoolWriter>> create_writer(const std::string& tenant, std::optional<std::uint64_t> size,
-                                                     ImportableFile* file, const std::string& file_id) override {
+                                                     ImportableFile* file, const std::string& file_id,
+                                                     EvictionRight right) override {
     RETURN_IF_ERROR(validate_tenant_name(tenant));
     RETURN_IF_ERROR(health_.check_available());
     measure_volume();
     const std::optional<StoredRecord> known = table_.find_stored_record({tenant, file_id});
     const bool is_failed = known && known->record.status.state == SpoolState::Failed;
     return create_upload_writer({file_system_, packs_, space_, volume_, *this}, tenant, size, file,
-                                is_failed ? get_charge(*known).bytes : 0);
+                                is_failed ? get_charge(*known).bytes : 0,
+                                // A repeated submission may turn out to be a duplicate or a conflict.
+                                known ? EvictionRight() : right);
   }
 
   Result<std::shared_ptr<void>> reserve_memory(const std::string& tenant, std::uint64_t byte_count) override {
@@ -108,6 +111,15 @@ class DiskSpool final : public Spool, private UploadTarget, private MigrationTar
     }
     return records;
   }
+
+  std::vector<FileKey> take_evicted_keys() override {
+    if (!has_evicted_keys_) return {};
+    const std::lock_guard lock(mutex_);
+    has_evicted_keys_ = false;
+    return std::exchange(evicted_keys_, {});
+  }
+
+  void mark_started(const FileKey& key) override { table_.mark_started(key); }
 
   Result<std::optional<SpoolRecord>> find_record(const FileKey& key) override {
     if (!is_open_) RETURN_IF_ERROR(health_.check_available());
@@ -132,6 +144,46 @@ class DiskSpool final : public Spool, private UploadTarget, private MigrationTar
 
   Result<> update_records(std::span<const SpoolUpdate> updates) override {
     const std::lock_guard lock(update_mutex_);
+    return apply_updates(updates);
+  }
+
+  void reclaim_space() override {
+    const std::lock_guard reclaim_lock(reclaim_mutex_);
+    std::unique_lock lock(mutex_);
+    auto files = std::exchange(unlinked_files_, {});
+    lock.unlock();
+    files.clear();
+  }
+
+  Result<> run_with_reserve(const std::function<Result<>()>& write) override {
+    if (!is_open_ || !check_identity()) return write();
+    Result<> result = volume_.run_with_reserve(write);
+    volume_.refill_reserve();
+    return result;
+  }
+
+  [[nodiscard]] Result<std::string> find_unidentified_path(const std::string& name) const override {
+    RETURN_IF_ERROR(health_.check_available());
+    if (health_.is_unidentified(name)) return packs_.get_directory() + "/" + name;
+    return make_error(ErrorCode::NotFound, "the spool has no content \"{}\" that lacks a record", name);
+  }
+
+  void set_quotas(TenantQuotas quotas, TenantQuotas reserves) override {
+    space_.set_quotas(std::move(quotas), std::move(reserves));
+  }
+  [[nodiscard]] SpoolUsage get_usage() const override { return space_.get_usage(); }
+  [[nodiscard]] HistoryLimit get_history_limit() const override { return settings_.get_history_limit(); }
+  [[nodiscard]] bool has_active_files(const std::string& tenant) const override {
+    return table_.has_active_files(tenant);
+  }
+  [[nodiscard]] bool needs_check() const override { return needs_check_ || has_io_error_ || has_faults(); }
+  [[nodiscard]] bool has_faults() const override { return health_.has_faults(); }
+  [[nodiscard]] std::vector<std::string> list_faults() const override { return health_.list_faults(); }
+  std::vector<std::string> take_warnings() override { return health_.take_warnings(); }
+
+ private:
+  /// Requires update_mutex_.
+  Result<> apply_updates(std::span<const SpoolUpdate> updates) {
     RETURN_IF_ERROR(require_volume());
     std::vector<StoredRecord> changed_records;
     std::vector<StoredRecord> open_records;
@@ -143,6 +195,9 @@ class DiskSpool final : public Spool, private UploadTarget, private MigrationTar
       std::optional<StoredRecord> stored = table_.start_update(update.key);
       if (!stored || (freed_files.contains(update.key) && freed_files[update.key].is_final)) continue;
       if (update.sequence && *update.sequence != stored->record.handle.sequence) continue;
+      if (stored->record.status.reason == CancellationReason::Evicted &&
+          update.status.reason != CancellationReason::Evicted && update.status.state != SpoolState::Acknowledged)
+        continue;
       const bool becomes_final = is_final(update.status.state);
       CROSSFLOW_CHECK(becomes_final || (update.status.is_discarded ? update.status.state == SpoolState::Cancelling
                                                                    : !stored->record.status.is_discarded));
@@ -187,39 +242,51 @@ class DiskSpool final : public Spool, private UploadTarget, private MigrationTar
     return {};
   }
 
-  void reclaim_space() override {
-    const std::lock_guard reclaim_lock(reclaim_mutex_);
-    std::unique_lock lock(mutex_);
-    auto files = std::exchange(unlinked_files_, {});
-    lock.unlock();
-    files.clear();
+  /// Durably discards files that together have `byte_count` bytes, or none. Returns their bytes. Requires
+  /// update_mutex_.
+  std::uint64_t evict_files(const std::string& tenant, EvictionRight right, std::uint64_t byte_count,
+                            bool needs_blocks) {
+    std::vector<SpoolUpdate> updates;
+    std::uint64_t evicted_bytes = 0;
+    for (SpoolRecord& record : table_.select_evicted_files(tenant, right.priority, byte_count, needs_blocks)) {
+      record.status.discard_content(CancellationReason::Evicted);
+      record.status.update_time = right.time;
+      updates.push_back({record.key, record.status, record.handle.sequence});
+      evicted_bytes += record.size;
+    }
+    if (updates.empty() || !apply_updates(updates)) return 0;
+    const std::lock_guard lock(mutex_);
+    for (SpoolUpdate& update : updates) evicted_keys_.push_back(std::move(update.key));
+    has_evicted_keys_ = true;
+    return evicted_bytes;
   }
 
-  Result<> run_with_reserve(const std::function<Result<>()>& write) override {
-    if (!is_open_ || !check_identity()) return write();
-    Result<> result = volume_.run_with_reserve(write);
-    volume_.refill_reserve();
-    return result;
+  [[nodiscard]] std::uint64_t count_evictable_bytes(const std::string& tenant, EvictionRight right) const override {
+    return table_.count_evictable_bytes(tenant, right.priority);
   }
 
-  [[nodiscard]] Result<std::string> find_unidentified_path(const std::string& name) const override {
-    RETURN_IF_ERROR(health_.check_available());
-    if (health_.is_unidentified(name)) return packs_.get_directory() + "/" + name;
-    return make_error(ErrorCode::NotFound, "the spool has no content \"{}\" that lacks a record", name);
+  /// If the evictions fail, or a client has raised those files' priority, the tenant stays above its limit.
+  void settle_overdraft(const std::string& tenant, std::uint64_t overdraft_bytes, EvictionRight right) override {
+    const std::lock_guard lock(update_mutex_);
+    const std::uint64_t evicted_bytes =
+        evict_files(tenant, right, space_.count_missing_bytes(tenant, overdraft_bytes), /*needs_blocks=*/false);
+    space_.cancel_overdraft(tenant, subtract_saturating(overdraft_bytes, evicted_bytes));
   }
 
-  void set_quotas(TenantQuotas quotas) override { space_.set_quotas(std::move(quotas)); }
-  [[nodiscard]] SpoolUsage get_usage() const override { return space_.get_usage(); }
-  [[nodiscard]] HistoryLimit get_history_limit() const override { return settings_.get_history_limit(); }
-  [[nodiscard]] bool has_active_files(const std::string& tenant) const override {
-    return table_.has_active_files(tenant);
+  /// Reserves before it evicts, so that no other upload takes the freed blocks.
+  bool reserve_by_eviction(const std::string& tenant, std::uint64_t byte_count, std::uint64_t margin_bytes,
+                           EvictionRight right) {
+    if (count_evictable_bytes(tenant, right) == 0) return false;
+    const std::lock_guard lock(update_mutex_);
+    const std::uint64_t missing_bytes =
+        subtract_saturating(byte_count + margin_bytes, volume_.get_free_bytes().value_or(0));
+    if (!volume_.reserve_bytes(byte_count, margin_bytes, missing_bytes)) return false;
+    if (evict_files(tenant, right, missing_bytes, /*needs_blocks=*/true) < missing_bytes)
+      return volume_.release_bytes(byte_count), false;
+    reclaim_space();
+    return true;
   }
-  [[nodiscard]] bool needs_check() const override { return needs_check_ || has_io_error_ || has_faults(); }
-  [[nodiscard]] bool has_faults() const override { return health_.has_faults(); }
-  [[nodiscard]] std::vector<std::string> list_faults() const override { return health_.list_faults(); }
-  std::vector<std::string> take_warnings() override { return health_.take_warnings(); }
 
- private:
   Result<> open_volume() {
     ASSIGN_OR_RETURN(SpoolClaim claim, claim_spool(file_system_, settings_));
     RecoveredSpool recovered;
@@ -533,7 +600,8 @@ class DiskSpool final : public Spool, private UploadTarget, private MigrationTar
     return {};
   }
 
-  Result<> reserve_volume_space(const std::string& tenant, std::uint64_t byte_count, bool keeps_margin) override {
+  Result<> reserve_volume_space(const std::string& tenant, std::uint64_t byte_count, bool keeps_margin,
+                                EvictionRight right) override {
     const std::uint64_t margin_bytes = keeps_margin ? kVolumeMarginBytes + space_.get_volume_headroom_bytes(tenant) : 0;
     const auto reserve_bytes = [&] { return explain_error(volume_.reserve_bytes(byte_count, margin_bytes)); };
     Result<> result = reserve_bytes();
@@ -541,7 +609,7 @@ class DiskSpool final : public Spool, private UploadTarget, private MigrationTar
     reclaim_space();
     prune_history(byte_count + margin_bytes);
     result = reserve_bytes();
-    if (result) return {};
+    if (result || reserve_by_eviction(tenant, byte_count, margin_bytes, right)) return {};
     space_.add_volume_refusal(tenant, byte_count + margin_bytes);
     needs_check_ = true;
     return result;
@@ -565,6 +633,7 @@ class DiskSpool final : public Spool, private UploadTarget, private MigrationTar
   SpoolClaim claim_;
   std::atomic<bool> is_open_ = false;
   std::atomic<bool> needs_check_ = false;
+  std::atomic<bool> has_evicted_keys_ = false;
   std::atomic<bool> has_io_error_ = false;     // Since the last successful probe.
   std::atomic<bool> has_index_error_ = false;  // Since the last compaction that such an error has caused.
   PackStore packs_;
@@ -581,6 +650,7 @@ class DiskSpool final : public Spool, private UploadTarget, private MigrationTar
   std::mutex mutex_;          // Guards the members below.
   std::set<FileKey> unconfirmed_keys_;
   std::set<FileKey> unreported_keys_;
+  std::vector<FileKey> evicted_keys_;
   std::vector<std::string> unremoved_paths_;
   std::vector<std::unique_ptr<File>> unlinked_files_;
 };

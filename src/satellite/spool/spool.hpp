@@ -8,12 +8,14 @@
 #include <optional>
 #include <span>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "base/core/time.hpp"
 #include "base/file_system/file_system.hpp"
-#include "base/naming/names.hpp"
+#include "base/naming/cancellation.hpp"
 #include "base/naming/product_metadata.hpp"
+#include "base/naming/removal_terms.hpp"
 #include "base/naming/watch_origin.hpp"
 
 namespace crossflow {
@@ -39,14 +41,20 @@ constexpr bool is_final(SpoolState state) { return state >= SpoolState::Acknowle
 /// The part of a record that can change.
 struct SpoolStatus {
   SpoolState state = SpoolState::Active;
-  std::uint8_t priority = 0;  ///< Opaque.
+  std::uint8_t priority = 0;  ///< A file evicts only files with a lower value.
   bool is_paused = false;
   std::string failure_reason;
   WallTime update_time;
   std::optional<WallTime> deadline;  ///< Opaque.
   /// Only in the state Cancelling, and for good: the content is deleted, and the record remains as a tombstone.
   bool is_discarded = false;
+  CancellationReason reason = CancellationReason::Cancelled;  ///< Any other value implies is_discarded.
 
+  /// Deletes the content without waiting for the ground, which still decides between the cancellation and a release.
+  void discard_content(CancellationReason discard_reason) {
+    state = SpoolState::Cancelling;
+    if (!std::exchange(is_discarded, true)) reason = discard_reason;
+  }
   bool operator==(const SpoolStatus&) const = default;
 };
 
@@ -75,6 +83,8 @@ struct SpoolRecord {
   ProductMembership product;
   std::uint64_t segment_bytes = 0;  ///< Of the manifest. 0 if an earlier version has spooled the file.
   WatchOrigin origin;
+  RemovalTerms removal;
+  bool is_clone = false;  ///< An evictable file may share its blocks with its original. Set by commit_file().
 
   [[nodiscard]] std::uint64_t count_text_bytes() const {
     return key.tenant.size() + key.file_id.size() + name.size() + product.id.size();
@@ -115,6 +125,12 @@ struct SpoolUpdate {
   FileKey key;
   SpoolStatus status;
   std::optional<std::int64_t> sequence;  ///< If set, the update does not apply to another record of the key.
+};
+
+/// Lets a new file evict its tenant's evictable files with a lower priority.
+struct EvictionRight {
+  std::uint8_t priority = 0;
+  WallTime time;  ///< Dates the evictions that precede the file's commit.
 };
 
 struct SpoolQuery {
@@ -189,10 +205,14 @@ class Spool {
   /// above 90% of it without a quota, is InvalidArgument. With an unknown size, the reservation grows as bytes arrive.
   /// If it can, the writer takes the content from `file` by reflink or rename; all bytes must still be appended. A
   /// Failed copy of `file_id` does not count against the limits.
+  ///
+  /// With `right`, a file is admitted if evictions make it fit. They follow its commit, so an upload that fails evicts
+  /// nothing. Only a full volume needs them beforehand, and therefore needs `size`.
   virtual Result<std::unique_ptr<SpoolWriter>> create_writer(const std::string& tenant,
                                                              std::optional<std::uint64_t> size,
                                                              ImportableFile* file = nullptr,
-                                                             const std::string& file_id = "") = 0;
+                                                             const std::string& file_id = "",
+                                                             EvictionRight right = {}) = 0;
   /// Does not block. Reserves memory for an upload without a writer until the result is destroyed, or refuses with
   /// NoSpace. One such upload is always admitted, so that a full spool can answer a repeated submission.
   virtual Result<std::shared_ptr<void>> reserve_memory(const std::string& tenant, std::uint64_t byte_count) = 0;
@@ -202,6 +222,10 @@ class Spool {
   virtual Result<> confirm_file(const FileKey& key) = 0;
   /// Does not block. Returns once each record that the spool holds although its commit_file() has failed.
   virtual std::vector<SpoolRecord> take_unreported_records() = 0;
+  /// Does not block. Returns once the key of each file that a writer has evicted. Cheap if there is none.
+  virtual std::vector<FileKey> take_evicted_keys() = 0;
+  /// Does not block. Makes a file whose sending has started the last of its priority to be evicted.
+  virtual void mark_started(const FileKey& key) = 0;
 
   /// Does not block.
   virtual Result<std::optional<SpoolRecord>> find_record(const FileKey& key) = 0;
@@ -215,7 +239,8 @@ class Spool {
   virtual Result<> read_content(const SpoolHandle& handle, std::uint64_t offset,
                                 std::span<const MutableByteView> buffers) = 0;
   /// Applies `updates` in order and durably, then deletes the content and manifest of each file that became
-  /// final, and the content of each discarded one. Skips an update whose record is absent or final.
+  /// final, and the content of each discarded one. Skips an update whose record is absent or final, and
+  /// one that overlooks an eviction, unless it is an acknowledgement.
   virtual Result<> update_records(std::span<const SpoolUpdate> updates) = 0;
   /// Frees the blocks of deleted files of at least kMinDeferredReclaimBytes. That can take seconds, so update_records()
   /// only unlinks such a file. Call this after it has deleted one.
@@ -227,8 +252,9 @@ class Spool {
   [[nodiscard]] virtual Result<std::string> find_unidentified_path(const std::string& name) const = 0;
 
   /// Does not block. Replaces all quotas; files already accepted stay. A tenant without a quota may use 90% of the
-  /// bytes that the other tenants leave, of the capacity and of the volume.
-  virtual void set_quotas(TenantQuotas quotas) = 0;
+  /// bytes that the other tenants leave, of the capacity and of the volume. For the others, a tenant
+  /// occupies at least its entry of `reserves`.
+  virtual void set_quotas(TenantQuotas quotas, TenantQuotas reserves = {}) = 0;
   /// This and the following members do not block.
   [[nodiscard]] virtual SpoolUsage get_usage() const = 0;
   [[nodiscard]] virtual HistoryLimit get_history_limit() const = 0;

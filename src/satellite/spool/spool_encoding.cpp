@@ -22,6 +22,9 @@ constexpr std::size_t kDiskBlockBytes = 4096;
 constexpr std::uint8_t kPausedFlag = 1;
 constexpr std::uint8_t kDiscardedFlag = 2;
 constexpr std::uint8_t kDeadlineFlag = 4;
+/// Version 0.3.0 ignores these two, so it completes the removal as a cancellation.
+constexpr std::uint8_t kEvictedFlag = 8;
+constexpr std::uint8_t kExpiredFlag = 16;
 
 struct FrameHeader {
   std::array<char, 4> magic{};
@@ -98,6 +101,8 @@ StatusSlot make_slot(const SpoolRecord& record, std::uint32_t version) {
                   to_nanoseconds(status.deadline.value_or(WallTime()))};
   if (status.is_discarded) slot.flags |= kDiscardedFlag;
   if (status.deadline) slot.flags |= kDeadlineFlag;
+  if (status.reason == CancellationReason::Evicted) slot.flags |= kEvictedFlag;
+  if (status.reason == CancellationReason::Expired) slot.flags |= kExpiredFlag;
   slot.checksum = compute_checksum(get_location(record.handle), view_object(slot));
   return slot;
 }
@@ -119,6 +124,8 @@ void apply_slot(const StatusSlot& slot, StoredRecord& stored) {
                           .update_time = WallTime(Duration(slot.update_time_ns)),
                           .is_discarded = (slot.flags & kDiscardedFlag) != 0};
   if ((slot.flags & kDeadlineFlag) != 0) stored.record.status.deadline = WallTime(Duration(slot.deadline_ns));
+  if ((slot.flags & kEvictedFlag) != 0) stored.record.status.reason = CancellationReason::Evicted;
+  if ((slot.flags & kExpiredFlag) != 0) stored.record.status.reason = CancellationReason::Expired;
 }
 
 void append_frame(const spool_format::Record& message, Location location, Bytes& output) {
@@ -162,29 +169,37 @@ spool_format::Record to_message(const SpoolRecord& record) {
   message.set_watch_id(record.origin.watch_id);
   message.set_first_sequence(record.origin.first_sequence);
   if (record.origin.target_length) message.set_marker_target_length(*record.origin.target_length);
+  message.set_is_evictable(record.removal.is_evictable);
+  message.set_is_clone(record.is_clone);
+  if (record.removal.lifetime) message.set_lifetime_ns(record.removal.lifetime->count());
+  if (record.removal.expiry_time) message.set_expiry_time_ns(to_nanoseconds(*record.removal.expiry_time));
   message.set_has_content_file(record.handle.content_file != 0);
   return message;
 }
 
 SpoolRecord to_record(const spool_format::Record& message, Location location, std::size_t frame_bytes) {
-  return {
-      .key = {message.tenant(), message.file_id()},
-      .name = message.name(),
-      .manifest_hash = to_digest(as_byte_view(message.manifest_hash())).value_or(Digest{}),
-      .sha256 = to_digest(as_byte_view(message.sha256())).value_or(Digest{}),
-      .accept_time = WallTime(Duration(message.accept_time_ns())),
-      .size = message.size(),
-      .handle = {.sequence = message.sequence(),
-                 .content_file = message.has_content_file() ? location.pack : 0,
-                 .pack = location.pack,
-                 .entry_offset = static_cast<std::uint32_t>(location.entry_offset),
-                 .frame_bytes = static_cast<std::uint32_t>(frame_bytes),
-                 .inline_bytes = static_cast<std::uint32_t>(message.has_content_file() ? 0 : message.size())},
-      .upload_id = message.upload_id(),
-      .product = {message.product_id(), message.product_file_count()},
-      .segment_bytes = message.segment_bytes(),
-      .origin = {message.watch_id(), message.first_sequence(),
-                 message.has_marker_target_length() ? std::optional(message.marker_target_length()) : std::nullopt}};
+  RemovalTerms removal{message.is_evictable()};
+  if (message.has_lifetime_ns()) removal.lifetime = Duration(message.lifetime_ns());
+  if (message.has_expiry_time_ns()) removal.expiry_time = WallTime(Duration(message.expiry_time_ns()));
+  return {.key = {message.tenant(), message.file_id()},
+          .name = message.name(),
+          .manifest_hash = to_digest(as_byte_view(message.manifest_hash())).value_or(Digest{}),
+          .sha256 = to_digest(as_byte_view(message.sha256())).value_or(Digest{}),
+          .accept_time = WallTime(Duration(message.accept_time_ns())),
+          .size = message.size(),
+          .handle = {.sequence = message.sequence(),
+                     .content_file = message.has_content_file() ? location.pack : 0,
+                     .pack = location.pack,
+                     .entry_offset = static_cast<std::uint32_t>(location.entry_offset),
+                     .frame_bytes = static_cast<std::uint32_t>(frame_bytes),
+                     .inline_bytes = static_cast<std::uint32_t>(message.has_content_file() ? 0 : message.size())},
+          .upload_id = message.upload_id(),
+          .product = {message.product_id(), message.product_file_count()},
+          .segment_bytes = message.segment_bytes(),
+          .origin = {message.watch_id(), message.first_sequence(),
+                     message.has_marker_target_length() ? std::optional(message.marker_target_length()) : std::nullopt},
+          .removal = removal,
+          .is_clone = message.is_clone()};
 }
 
 /// Makes both halves of `copies` equal to that with `intact_index`. Returns whether they differed.
@@ -338,8 +353,10 @@ std::uint64_t estimate_index_frame_bytes(const SpoolRecord& record) {
   constexpr std::uint64_t kMaxFixedBytes = 200;
   constexpr std::uint64_t kMaxFixedProductBytes = 16;
   constexpr std::uint64_t kMaxOriginBytes = 28;
+  constexpr std::uint64_t kMaxRemovalBytes = 26;
   return kMaxFixedBytes + (record.product.id.empty() ? 0 : kMaxFixedProductBytes) +
-         (record.origin.watch_id == 0 ? 0 : kMaxOriginBytes) + record.count_text_bytes();
+         (record.origin.watch_id == 0 ? 0 : kMaxOriginBytes) +
+         (record.removal == RemovalTerms() ? 0 : kMaxRemovalBytes) + record.count_text_bytes();
 }
 
 std::uint64_t scan_index(ByteView bytes, const std::function<void(StoredRecord)>& visit_record) {

@@ -19,6 +19,7 @@ struct StoredRecord {
   SpoolRecord record;
   std::uint32_t status_version = 0;  ///< Of two copies of a status, that with the higher version applies.
   bool is_lost = false;              ///< Recovery did not find its description or content. This is not stored.
+  bool is_started = false;           ///< See Spool::mark_started(). This is not stored.
 };
 
 struct NewSpoolFile {

@@ -15,6 +15,11 @@ std::uint64_t get_default_limit(std::uint64_t capacity, std::uint64_t usage_of_o
   return remainder - remainder / kHeadroomDivisor;
 }
 
+std::uint64_t get_bytes(const TenantQuotas& tenant_bytes, const std::string& tenant) {
+  const auto entry = tenant_bytes.find(tenant);
+  return entry == tenant_bytes.end() ? 0 : entry->second;
+}
+
 /// An empty spool would refuse such a file too, so its refusal says nothing about the free space.
 bool exceeds_quota(const TenantQuotas& quotas, const std::string& tenant, std::uint64_t size) {
   return quotas.contains(tenant) && std::max<std::uint64_t>(size, 1) > quotas.at(tenant);
@@ -22,27 +27,32 @@ bool exceeds_quota(const TenantQuotas& quotas, const std::string& tenant, std::u
 
 }  // namespace
 
-Result<> SpoolSpace::reserve_amount(const std::string& tenant, Amount amount, std::uint64_t old_size,
-                                    std::uint64_t replaced_bytes) {
+Result<std::uint64_t> SpoolSpace::reserve_amount(const std::string& tenant, Amount amount, std::uint64_t old_size,
+                                                 std::uint64_t replaced_bytes, std::uint64_t evictable_bytes) {
   if (amount.bytes > capacity_.bytes - old_size) {
     return make_error(ErrorCode::InvalidArgument, "a file of {} bytes exceeds the spool's capacity of {} bytes",
                       old_size + amount.bytes, capacity_.bytes);
   }
   const std::lock_guard lock(mutex_);
-  if (const std::uint64_t max_bytes = get_default_limit(capacity_.bytes, 0);
+  if (const std::uint64_t max_bytes = std::max(get_default_limit(capacity_.bytes, 0), get_bytes(reserves_, tenant));
       !quotas_.contains(tenant) && old_size + amount.bytes > std::max(max_bytes, replaced_bytes)) {
     return make_error(ErrorCode::InvalidArgument,
                       "a file of {} bytes exceeds the {} bytes of the spool's capacity that tenant \"{}\" may use "
                       "without spool_quota_bytes",
                       old_size + amount.bytes, max_bytes, tenant);
   }
-  Result<> result = check_limits(tenant, amount, replaced_bytes);
-  if (result) {
-    add_amount(tenant, amount);
-  } else if (!exceeds_quota(quotas_, tenant, old_size + amount.bytes)) {
-    refusals_[tenant] = {old_size + amount.bytes, 1, amount.memory_bytes};
+  const std::uint64_t unclaimed_bytes = subtract_saturating(evictable_bytes, get_bytes(overdrafts_, tenant));
+  if (const Result<> result = check_limits(tenant, amount, replaced_bytes + unclaimed_bytes); !result) {
+    if (!exceeds_quota(quotas_, tenant, old_size + amount.bytes))
+      refusals_[tenant] = {old_size + amount.bytes, 1, amount.memory_bytes};
+    return tl::make_unexpected(result.error());
   }
-  return result;
+  add_amount(tenant, amount);
+  if (unclaimed_bytes == 0) return 0;
+  const std::uint64_t overdraft_bytes =
+      std::min(amount.bytes, subtract_saturating(get_charged_bytes(tenant), get_max_bytes(tenant, capacity_.bytes)));
+  if (overdraft_bytes > 0) overdrafts_[tenant] += overdraft_bytes;
+  return overdraft_bytes;
 }
 
 Result<std::shared_ptr<void>> SpoolSpace::reserve_memory(const std::string& tenant, std::uint64_t byte_count) {
@@ -59,10 +69,51 @@ Result<std::shared_ptr<void>> SpoolSpace::reserve_memory(const std::string& tena
   });
 }
 
-std::uint64_t SpoolSpace::get_quota_bytes(const std::string& tenant, std::uint64_t used_bytes,
-                                          std::uint64_t capacity_bytes) const {
+std::uint64_t SpoolSpace::get_charged_bytes(const std::string& tenant) const {
+  const auto entry = tenants_.find(tenant);
+  return entry == tenants_.end() ? 0 : entry->second.bytes - get_bytes(overdrafts_, tenant);
+}
+
+std::uint64_t SpoolSpace::count_other_bytes(const std::string& tenant) const {
+  std::uint64_t byte_count = total_.bytes - get_charged_bytes(tenant);
+  for (const auto& [name, overdraft_bytes] : overdrafts_) byte_count -= overdraft_bytes;
+  return byte_count;
+}
+
+std::uint64_t SpoolSpace::count_reserved_bytes(const std::string& tenant) const {
+  std::uint64_t byte_count = 0;
+  for (const auto& [name, reserve_bytes] : reserves_) {
+    if (name != tenant) byte_count += subtract_saturating(reserve_bytes, get_charged_bytes(name));
+  }
+  return byte_count;
+}
+
+std::uint64_t SpoolSpace::get_max_bytes(const std::string& tenant, std::uint64_t capacity_bytes) const {
+  const std::uint64_t available_bytes = subtract_saturating(capacity_bytes, count_other_bytes(tenant));
+  const std::uint64_t reserved_bytes = count_reserved_bytes(tenant);
   const auto quota = quotas_.find(tenant);
-  return quota != quotas_.end() ? quota->second : get_default_limit(capacity_bytes, total_.bytes - used_bytes);
+  const std::uint64_t max_bytes = quota == quotas_.end()
+                                      ? get_default_limit(available_bytes, reserved_bytes)
+                                      : std::min(quota->second, subtract_saturating(available_bytes, reserved_bytes));
+  // Reserves that together exceed the capacity go to whoever uses them first.
+  return std::max(max_bytes, std::min(get_bytes(reserves_, tenant), available_bytes));
+}
+
+std::uint64_t SpoolSpace::count_missing_bytes(const std::string& tenant, std::uint64_t overdraft_bytes) const {
+  const std::lock_guard lock(mutex_);
+  return subtract_saturating(get_charged_bytes(tenant) + std::min(overdraft_bytes, get_bytes(overdrafts_, tenant)),
+                             get_max_bytes(tenant, capacity_.bytes));
+}
+
+void SpoolSpace::cancel_overdraft(const std::string& tenant, std::uint64_t byte_count) {
+  const std::lock_guard lock(mutex_);
+  repay_overdraft(tenant, byte_count);
+}
+
+void SpoolSpace::repay_overdraft(const std::string& tenant, std::uint64_t byte_count) {
+  const auto entry = overdrafts_.find(tenant);
+  if (entry != overdrafts_.end() && (entry->second = subtract_saturating(entry->second, byte_count)) == 0)
+    overdrafts_.erase(entry);
 }
 
 void SpoolSpace::erase_resolved_refusals() {
@@ -74,7 +125,8 @@ void SpoolSpace::erase_resolved_refusals() {
 
 Result<> SpoolSpace::check_limits(const std::string& tenant, Amount amount, std::uint64_t replaced_bytes) const {
   const bool needs_space = amount.bytes > 0 || amount.file_count > 0;
-  if (needs_space && subtract_saturating(total_.bytes, replaced_bytes) > capacity_.bytes - amount.bytes) {
+  const std::uint64_t required_bytes = subtract_saturating(get_charged_bytes(tenant), replaced_bytes) + amount.bytes;
+  if (needs_space && count_other_bytes(tenant) + required_bytes > capacity_.bytes) {
     return make_error(ErrorCode::NoSpace, "the spool is full: {} of {} bytes are in use, and the file needs {}",
                       total_.bytes, capacity_.bytes, amount.bytes);
   }
@@ -95,12 +147,15 @@ Result<> SpoolSpace::check_limits(const std::string& tenant, Amount amount, std:
         usage.file_count, tenant, max_memory_bytes);
   }
   const bool has_quota = quotas_.contains(tenant);
-  const std::uint64_t max_bytes = get_quota_bytes(tenant, usage.bytes, capacity_.bytes);
-  const bool has_zero_quota = has_quota && max_bytes == 0;  // It also excludes an empty file.
-  if (needs_space && (has_zero_quota || subtract_saturating(usage.bytes, replaced_bytes) + amount.bytes > max_bytes)) {
-    return make_error(ErrorCode::NoSpace,
-                      R"(the {}spool quota of tenant "{}" is full: {} of {} bytes are in use, and the file needs {})",
-                      has_quota ? "" : "default ", tenant, usage.bytes, max_bytes, amount.bytes);
+  const std::uint64_t max_bytes = get_max_bytes(tenant, capacity_.bytes);
+  const bool has_zero_quota = has_quota && quotas_.at(tenant) == 0;  // It also excludes an empty file.
+  if (needs_space && (has_zero_quota || required_bytes > max_bytes)) {
+    const std::uint64_t reserved_bytes = count_reserved_bytes(tenant);
+    return make_error(
+        ErrorCode::NoSpace,
+        R"(the {}spool quota of tenant "{}" is full: {} of {} bytes are in use, and the file needs {}{})",
+        has_quota ? "" : "default ", tenant, usage.bytes, max_bytes, amount.bytes,
+        reserved_bytes == 0 ? "" : fmt::format("; {} bytes are reserved for other tenants", reserved_bytes));
   }
   return {};
 }
@@ -130,6 +185,7 @@ void SpoolSpace::release_amount(const std::string& tenant, Amount amount) {
     usage->memory_bytes -= amount.memory_bytes;
     CROSSFLOW_CHECK(usage->file_count > 0 || usage->bytes == 0);
   }
+  repay_overdraft(tenant, amount.bytes);
   if (entry->second == Amount{}) tenants_.erase(entry);
   CROSSFLOW_CHECK(tenants_.empty() == (total_ == Amount{}));
   erase_resolved_refusals();
@@ -137,8 +193,9 @@ void SpoolSpace::release_amount(const std::string& tenant, Amount amount) {
 
 std::uint64_t SpoolSpace::get_volume_headroom_bytes(const std::string& tenant) const {
   const std::lock_guard lock(mutex_);
-  const auto entry = tenants_.find(tenant);
-  return entry == tenants_.end() || quotas_.contains(tenant) ? 0 : entry->second.bytes / (kHeadroomDivisor - 1);
+  const std::uint64_t used_bytes = get_charged_bytes(tenant);
+  if (reserves_.contains(tenant) && used_bytes <= reserves_.at(tenant)) return 0;
+  return count_reserved_bytes(tenant) + (quotas_.contains(tenant) ? 0 : used_bytes / (kHeadroomDivisor - 1));
 }
 
 void SpoolSpace::add_volume_refusal(const std::string& tenant, std::uint64_t required_bytes) {
@@ -157,9 +214,12 @@ bool SpoolSpace::set_free_volume_bytes(std::uint64_t free_bytes) {
   return volume_capacity_bytes_ < capacity_.bytes || !volume_refusals_.empty();
 }
 
-void SpoolSpace::set_quotas(TenantQuotas quotas) {
+void SpoolSpace::set_quotas(TenantQuotas quotas, TenantQuotas reserves) {
   const std::lock_guard lock(mutex_);
   quotas_ = std::move(quotas);
+  reserves_ = std::move(reserves);
+  for (auto& [tenant, reserve_bytes] : reserves_)
+    reserve_bytes = std::min(reserve_bytes, quotas_.contains(tenant) ? quotas_.at(tenant) : capacity_.bytes);
   erase_resolved_refusals();
 }
 
@@ -168,18 +228,16 @@ SpoolUsage SpoolSpace::get_usage() const {
   SpoolUsage usage{.capacity_bytes = std::min(capacity_.bytes, volume_capacity_bytes_),
                    .used_bytes = total_.bytes,
                    .file_count = total_.file_count};
-  const auto add_limit = [&](const std::string& tenant, std::uint64_t used_bytes) {
-    const std::uint64_t available_bytes = subtract_saturating(usage.capacity_bytes, total_.bytes - used_bytes);
-    usage.tenant_limits.emplace(
-        tenant, TenantLimit{std::min(get_quota_bytes(tenant, used_bytes, usage.capacity_bytes), available_bytes),
-                            refusals_.contains(tenant) || volume_refusals_.contains(tenant)});
+  const auto add_limit = [&](const std::string& tenant) {
+    usage.tenant_limits.emplace(tenant, TenantLimit{get_max_bytes(tenant, usage.capacity_bytes),
+                                                    refusals_.contains(tenant) || volume_refusals_.contains(tenant)});
   };
   for (const auto& [tenant, amount] : tenants_) {
     usage.tenant_bytes.emplace(tenant, amount.bytes);
-    add_limit(tenant, amount.bytes);
+    add_limit(tenant);
   }
-  for (const auto& [tenant, amount] : refusals_) add_limit(tenant, 0);
-  for (const auto& [tenant, required_bytes] : volume_refusals_) add_limit(tenant, 0);
+  for (const auto& [tenant, amount] : refusals_) add_limit(tenant);
+  for (const auto& [tenant, required_bytes] : volume_refusals_) add_limit(tenant);
   return usage;
 }
 

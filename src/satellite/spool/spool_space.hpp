@@ -21,9 +21,15 @@ class SpoolSpace {
   explicit SpoolSpace(Amount capacity) : capacity_(capacity) {}
 
   /// Refuses with NoSpace and the reason. `old_size` is what the same file has reserved before. The limits
-  /// ignore `replaced_bytes`, which are those of a damaged copy that the file will free.
-  Result<> reserve_amount(const std::string& tenant, Amount amount, std::uint64_t old_size = 0,
-                          std::uint64_t replaced_bytes = 0);
+  /// ignore `replaced_bytes`, which are those of a damaged copy that the file will free. If the amount fits only once
+  /// `evictable_bytes` are gone, the result is its overdraft: the bytes beyond the limit, which other files do not have
+  /// to count. Each later release of the tenant repays its overdrafts first.
+  Result<std::uint64_t> reserve_amount(const std::string& tenant, Amount amount, std::uint64_t old_size = 0,
+                                       std::uint64_t replaced_bytes = 0, std::uint64_t evictable_bytes = 0);
+  /// Returns the bytes that must be evicted for the file that has `overdraft_bytes`.
+  [[nodiscard]] std::uint64_t count_missing_bytes(const std::string& tenant, std::uint64_t overdraft_bytes) const;
+  /// Ends the part of an overdraft that no eviction has repaid.
+  void cancel_overdraft(const std::string& tenant, std::uint64_t byte_count);
   /// See Spool::reserve_memory().
   Result<std::shared_ptr<void>> reserve_memory(const std::string& tenant, std::uint64_t byte_count);
   /// Counts what is already accepted, whatever the limits are now.
@@ -37,13 +43,18 @@ class SpoolSpace {
   /// Limits the capacity that get_usage() reports. Returns whether the volume limits it, or still refuses a file.
   bool set_free_volume_bytes(std::uint64_t free_bytes);
 
-  void set_quotas(TenantQuotas quotas);
+  void set_quotas(TenantQuotas quotas, TenantQuotas reserves);
   [[nodiscard]] SpoolUsage get_usage() const;
 
  private:
   [[nodiscard]] Result<> check_limits(const std::string& tenant, Amount amount, std::uint64_t replaced_bytes = 0) const;
-  [[nodiscard]] std::uint64_t get_quota_bytes(const std::string& tenant, std::uint64_t used_bytes,
-                                              std::uint64_t capacity_bytes) const;
+  /// Returns the tenant's bytes without its overdrafts.
+  [[nodiscard]] std::uint64_t get_charged_bytes(const std::string& tenant) const;
+  [[nodiscard]] std::uint64_t count_other_bytes(const std::string& tenant) const;
+  /// Returns what the other tenants have reserved and do not use.
+  [[nodiscard]] std::uint64_t count_reserved_bytes(const std::string& tenant) const;
+  [[nodiscard]] std::uint64_t get_max_bytes(const std::string& tenant, std::uint64_t capacity_bytes) const;
+  void repay_overdraft(const std::string& tenant, std::uint64_t byte_count);
   void add_amount(const std::string& tenant, Amount amount);
   void erase_resolved_refusals();
 
@@ -53,6 +64,8 @@ class SpoolSpace {
   std::uint64_t memory_reservation_count_ = 0;
   std::map<std::string, Amount> tenants_;
   TenantQuotas quotas_;
+  TenantQuotas reserves_;
+  TenantQuotas overdrafts_;                 // Without zeros. None exceeds its tenant's bytes.
   std::map<std::string, Amount> refusals_;  // Each tenant's latest refused file, until it would fit.
   std::map<std::string, std::uint64_t> volume_refusals_;
   std::uint64_t volume_capacity_bytes_ = UINT64_MAX;

@@ -17,11 +17,13 @@ std::uint64_t estimate_upload_memory_bytes(std::optional<std::uint64_t> size) {
 class UploadWriter final : public SpoolWriter {
  public:
   UploadWriter(const UploadEnvironment& environment, std::string tenant, std::optional<std::uint64_t> declared_size,
-               std::uint64_t replaced_bytes)
+               std::uint64_t replaced_bytes, EvictionRight right, std::uint64_t overdraft_bytes)
       : spool_(environment),
         tenant_(std::move(tenant)),
         reserved_bytes_(declared_size.value_or(0)),
         replaced_bytes_(replaced_bytes),
+        right_(right),
+        overdraft_bytes_(overdraft_bytes),
         is_size_known_(declared_size.has_value()),
         memory_bytes_(estimate_upload_memory_bytes(declared_size)) {}
   ~UploadWriter() override {
@@ -38,7 +40,7 @@ class UploadWriter final : public SpoolWriter {
 
   /// Selects a rename, a reflink or a copy, and reserves the blocks that this needs. `file` may be null.
   Result<> prepare_content(ImportableFile* file) {
-    if (file == nullptr) return reserve_volume_space(reserved_bytes_);
+    if (file == nullptr) return reserve_volume_space(reserved_bytes_, right_);
     // The copy of a small file costs less than a further sync.
     if (reserved_bytes_ >= kWriteChunkBytes) {
       if (prepare_move(*file)) return {};
@@ -47,11 +49,11 @@ class UploadWriter final : public SpoolWriter {
     }
     const std::uint64_t copied_bytes = is_imported_ ? 0 : reserved_bytes_;
     Result<> result = reserve_volume_space(copied_bytes);
-    if (result || result.error().code != ErrorCode::NoSpace ||
-        !file->is_removed_from_volume(spool_.packs.get_directory()))
-      return result;
+    if (result || result.error().code != ErrorCode::NoSpace) return result;
+    if (!file->is_removed_from_volume(spool_.packs.get_directory())) return reserve_volume_space(copied_bytes, right_);
     // Only the delivery of such files frees a volume that their producer has filled.
-    return !file_ && prepare_move(*file) ? Result<>() : reserve_volume_space(copied_bytes, /*keeps_margin=*/false);
+    return !file_ && prepare_move(*file) ? Result<>()
+                                         : reserve_volume_space(copied_bytes, right_, /*keeps_margin=*/false);
   }
 
   Result<SpoolHandle> share_content() override {
@@ -90,9 +92,12 @@ class UploadWriter final : public SpoolWriter {
       RETURN_IF_ERROR(spool_.target.explain_error(file_->sync_data()));
     }
     record.handle.content_file = content_file_;
+    right_.time = record.accept_time;
+    record.is_clone = record.removal.is_evictable && is_imported_ && moved_file_ == nullptr;
     NewSpoolFile file{std::move(record), to_bytes(manifest), std::move(buffer_), [this] { return move_content(); }};
     auto commit = spool_.target.commit_upload(file, replaced_sequence_);
     is_committed_ = file.is_stored;
+    if (is_committed_ && overdraft_bytes_ > 0) spool_.target.settle_overdraft(tenant_, overdraft_bytes_, right_);
     if (!commit && commit.error().code == ErrorCode::NotFound && moved_file_ == nullptr) {
       // The missing path is the spool's, not the client's, so a retry can succeed.
       return make_error(ErrorCode::Unavailable, "the upload was removed from the spool: {}", commit.error().message);
@@ -114,8 +119,8 @@ class UploadWriter final : public SpoolWriter {
     return true;
   }
 
-  Result<> reserve_volume_space(std::uint64_t byte_count, bool keeps_margin = true) {
-    RETURN_IF_ERROR(spool_.target.reserve_volume_space(tenant_, byte_count, keeps_margin));
+  Result<> reserve_volume_space(std::uint64_t byte_count, EvictionRight right = {}, bool keeps_margin = true) {
+    RETURN_IF_ERROR(spool_.target.reserve_volume_space(tenant_, byte_count, keeps_margin, right));
     unwritten_bytes_ += byte_count;
     return {};
   }
@@ -138,7 +143,10 @@ class UploadWriter final : public SpoolWriter {
       return make_error(ErrorCode::InvalidArgument, "the content exceeds the declared {} bytes", reserved_bytes_);
     }
     RETURN_IF_ERROR(reserve_volume_space(count));
-    RETURN_IF_ERROR(spool_.space.reserve_amount(tenant_, {.bytes = count}, reserved_bytes_, replaced_bytes_));
+    ASSIGN_OR_RETURN(const std::uint64_t overdraft_bytes,
+                     spool_.space.reserve_amount(tenant_, {.bytes = count}, reserved_bytes_, replaced_bytes_,
+                                                 spool_.target.count_evictable_bytes(tenant_, right_)));
+    overdraft_bytes_ += overdraft_bytes;
     reserved_bytes_ += count;
     return {};
   }
@@ -185,6 +193,8 @@ class UploadWriter final : public SpoolWriter {
   std::uint64_t content_file_ = 0;
   std::optional<std::int64_t> replaced_sequence_;
   const std::uint64_t replaced_bytes_;
+  EvictionRight right_;
+  std::uint64_t overdraft_bytes_;
   const bool is_size_known_;
   const std::uint64_t memory_bytes_;
   std::uint64_t unwritten_bytes_ = 0;  ///< Reserved on the volume.
@@ -202,13 +212,17 @@ class UploadWriter final : public SpoolWriter {
 Result<std::unique_ptr<SpoolWriter>> create_upload_writer(const UploadEnvironment& environment,
                                                           const std::string& tenant,
                                                           std::optional<std::uint64_t> declared_size,
-                                                          ImportableFile* file, std::uint64_t replaced_bytes) {
-  RETURN_IF_ERROR(environment.space.reserve_amount(tenant,
-                                                   {.bytes = declared_size.value_or(0),
-                                                    .file_count = 1,
-                                                    .memory_bytes = estimate_upload_memory_bytes(declared_size)},
-                                                   /*old_size=*/0, replaced_bytes));
-  auto writer = std::make_unique<UploadWriter>(environment, tenant, declared_size, replaced_bytes);
+                                                          ImportableFile* file, std::uint64_t replaced_bytes,
+                                                          EvictionRight right) {
+  ASSIGN_OR_RETURN(const std::uint64_t overdraft_bytes,
+                   environment.space.reserve_amount(tenant,
+                                                    {.bytes = declared_size.value_or(0),
+                                                     .file_count = 1,
+                                                     .memory_bytes = estimate_upload_memory_bytes(declared_size)},
+                                                    /*old_size=*/0, replaced_bytes,
+                                                    environment.target.count_evictable_bytes(tenant, right)));
+  auto writer =
+      std::make_unique<UploadWriter>(environment, tenant, declared_size, replaced_bytes, right, overdraft_bytes);
   RETURN_IF_ERROR(writer->prepare_content(file));
   return writer;
 }

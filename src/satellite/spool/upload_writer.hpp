@@ -13,7 +13,11 @@ class UploadTarget {
 
   /// As VolumeSpace::reserve_bytes(), but frees what it can before it refuses. The margin is
   /// kVolumeMarginBytes and the space that `tenant` must leave for others.
-  virtual Result<> reserve_volume_space(const std::string& tenant, std::uint64_t byte_count, bool keeps_margin) = 0;
+  virtual Result<> reserve_volume_space(const std::string& tenant, std::uint64_t byte_count, bool keeps_margin,
+                                        EvictionRight right) = 0;
+  [[nodiscard]] virtual std::uint64_t count_evictable_bytes(const std::string& tenant, EvictionRight right) const = 0;
+  /// Evicts what a stored file still needs. See SpoolSpace::reserve_amount().
+  virtual void settle_overdraft(const std::string& tenant, std::uint64_t overdraft_bytes, EvictionRight right) = 0;
   /// Returns the `result` of an access to the volume, or Unavailable if it has failed with the whole volume.
   virtual Result<> explain_error(Result<> result) = 0;
   /// Returns whether a file of `size` bytes that is committed now belongs into a shared pack.
@@ -35,6 +39,7 @@ struct UploadEnvironment {
 Result<std::unique_ptr<SpoolWriter>> create_upload_writer(const UploadEnvironment& environment,
                                                           const std::string& tenant,
                                                           std::optional<std::uint64_t> declared_size,
-                                                          ImportableFile* file, std::uint64_t replaced_bytes);
+                                                          ImportableFile* file, std::uint64_t replaced_bytes,
+                                                          EvictionRight right);
 
 }  // namespace crossflow

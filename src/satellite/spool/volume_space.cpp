@@ -13,10 +13,10 @@ constexpr std::uint64_t kRefillStepBytes = 64 << 10;
 constexpr std::array<std::string_view, 2> kInodeReserveSuffixes{"-content", "-pack"};
 }  // namespace
 
-Result<> VolumeSpace::reserve_bytes(std::uint64_t byte_count, std::uint64_t margin_bytes) {
+Result<> VolumeSpace::reserve_bytes(std::uint64_t byte_count, std::uint64_t margin_bytes, std::uint64_t evicted_bytes) {
   const std::lock_guard lock(mutex_);
   ASSIGN_OR_RETURN(const std::uint64_t free_bytes, read_free_bytes());
-  if (free_bytes < margin_bytes || free_bytes - margin_bytes < byte_count) {
+  if (free_bytes + evicted_bytes < margin_bytes + byte_count) {
     return make_error(ErrorCode::NoSpace,
                       "the spool's volume is full: {} bytes are free, {} must stay free, and the file needs {}",
                       free_bytes, margin_bytes, byte_count);

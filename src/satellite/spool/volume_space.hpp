@@ -17,8 +17,9 @@ class VolumeSpace {
   VolumeSpace(FileSystem& file_system, std::string content_directory, std::uint64_t reserve_file_bytes)
       : file_system_(file_system), directory_(std::move(content_directory)), reserve_file_bytes_(reserve_file_bytes) {}
 
-  /// Fails with NoSpace unless `margin_bytes` stay free once these and all other reserved bytes are written.
-  Result<> reserve_bytes(std::uint64_t byte_count, std::uint64_t margin_bytes);
+  /// Fails with NoSpace unless `margin_bytes` stay free once these and all other reserved bytes are written, and
+  /// `evicted_bytes` are deleted.
+  Result<> reserve_bytes(std::uint64_t byte_count, std::uint64_t margin_bytes, std::uint64_t evicted_bytes = 0);
   /// Returns the free bytes that are not reserved.
   Result<std::uint64_t> get_free_bytes();
   /// Call it when reserved bytes are written or abandoned.

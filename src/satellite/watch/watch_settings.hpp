@@ -26,6 +26,7 @@ struct WatchSettings {
   std::string directory;
   std::string tenant;
   Priority priority = Priority::Normal;
+  RemovalTerms removal;
   bool removes_files = false;
   CompletionMode completion = CompletionMode::Unset;
   std::string marker = ".done";

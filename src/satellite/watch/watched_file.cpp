@@ -35,7 +35,8 @@ class Submission {
                  .name = file.name,
                  .priority = settings.priority,
                  .size = version.size,
-                 .origin = make_origin(settings, file)} {}
+                 .origin = make_origin(settings, file),
+                 .removal = settings.removal} {}
 
   Result<WatchOutcome> run() {
     if (const std::optional<Sidecar>& sidecar = file_.sidecar) {

@@ -47,6 +47,8 @@ void count_recovery_paths(const RunRecord& record, FaultCounts& counts) {
   for (const Delivery& delivery : record.deliveries) counts["files_refused"] += delivery.refusal_count > 0;
   for (const NodeReport& report : record.observations.reports) {
     counts["files_cancelled"] += report.node.sender.cancelled_files;
+    counts["files_evicted"] += report.node.sender.evicted_files;
+    counts["files_expired"] += report.node.sender.expired_files;
     counts["files_failed"] += report.node.sender.failed_files;
     counts["segments_corrupt"] += report.node.receiver.corrupt_segments;
     counts["segments_with_unknown_key"] += report.node.receiver.unknown_key_segments;
@@ -89,12 +91,8 @@ std::string format_final_state(Simulation& simulation, const RunRecord& record) 
   return text;
 }
 
-}  // namespace
-
-TrialResult run_fault_trial(std::uint64_t seed) {
-  Scenario scenario = make_random_scenario(seed);
-  RandomSetup random_setup = make_random_setup(scenario);
-  const std::vector<OperatorErrorSetup> operator_errors = draw_operator_errors(scenario, random_setup.setup);
+TrialResult run_transfer_trial(Scenario& scenario, RandomSetup random_setup,
+                               const std::vector<OperatorErrorSetup>& operator_errors) {
   TrialResult result{.log = format_random_setup(scenario, random_setup)};
   Simulation simulation(scenario, std::move(random_setup.setup));
   OperatorRecord operator_record = run_with_operator(scenario, simulation, operator_errors);
@@ -114,6 +112,38 @@ TrialResult run_fault_trial(std::uint64_t seed) {
   count_recovery_paths(record, result.counts);
   result.recovery_s = simulation.get_time_s() - scenario.duration_s;
   result.log += format_final_state(simulation, record);
+  return result;
+}
+
+/// Repeats the transfers of `seed` with evictions and expiries.
+void run_removal_trial(std::uint64_t seed, TrialResult& result) {
+  Scenario scenario = make_random_scenario(seed);
+  add_removal_terms(scenario);
+  RandomSetup random_setup = make_random_setup(scenario);
+  // An expiry time relies on the clock of either the satellite or the ground.
+  const Role skewed_role = seed % 8 == 0 ? Role::Ground : Role::Satellite;
+  std::vector<SimulatedFault>& faults = random_setup.setup.faults;
+  std::erase_if(faults, [](const SimulatedFault& fault) { return fault.kind == FaultKind::ClockSkew; });
+  for (const NodeIndex node : scenario.list_nodes(skewed_role)) {
+    if (derive_seed(seed, node) % 2 == 0)
+      faults.push_back(
+          {FaultKind::ClockSkew, node, to_virtual_time(node % 4), from_seconds(scenario.duration_s / 2), 30});
+  }
+  TrialResult removal = run_transfer_trial(scenario, std::move(random_setup), {});
+  for (Violation& violation : removal.violations)
+    result.violations.emplace_back(std::move(violation)).message.insert(0, "with removal terms, ");
+  for (const char* name : {"files_evicted", "files_expired"}) result.counts[name] = removal.counts[name];
+  result.log += "With removal terms:\n" + removal.log;
+}
+
+}  // namespace
+
+TrialResult run_fault_trial(std::uint64_t seed) {
+  Scenario scenario = make_random_scenario(seed);
+  RandomSetup random_setup = make_random_setup(scenario);
+  const std::vector<OperatorErrorSetup> operator_errors = draw_operator_errors(scenario, random_setup.setup);
+  TrialResult result = run_transfer_trial(scenario, std::move(random_setup), operator_errors);
+  if (seed % 4 == 0) run_removal_trial(seed, result);
   run_delivery_trial(seed, result);
   run_command_trial(seed, result);
   return result;

@@ -1,6 +1,7 @@
 #include "testbed/fault_trials/random_scenario.hpp"
 
 #include "testbed/random_trials/random_choices.hpp"
+#include "testbed/simulator/virtual_time.hpp"
 
 namespace crossflow {
 namespace {
@@ -165,5 +166,29 @@ class ScenarioGenerator {
 }  // namespace
 
 Scenario make_random_scenario(std::uint64_t seed) { return ScenarioGenerator(seed).generate_scenario(); }
+
+void add_removal_terms(Scenario& scenario) {
+  RandomChoices random(derive_seed(scenario.seed, 41));
+  scenario.spool_bytes = random.draw_log_uniform(1.15, 2) * kMaxFileSize;
+  const ScenarioTransfer first = scenario.transfers.front();
+  for (std::uint32_t count = random.draw_integer(8, 20); count > 0; --count) {
+    const std::uint32_t priority = random.draw_below(3);
+    scenario.transfers.push_back(
+        {first.start_s + random.draw_uniform(0, 0.4) + 0.3 * priority, first.node,
+         random.draw_event(0.7) ? first.tenant : random.draw_element(scenario.transfers).tenant,
+         random.draw_integer(1, 200'000), static_cast<Priority>(priority)});
+  }
+  for (ScenarioTransfer& transfer : scenario.transfers) {
+    RemovalTerms& terms = transfer.removal;
+    terms.is_evictable = random.draw_event(0.6);
+    const Duration lifetime = from_seconds(random.draw_log_uniform(0.3, 10));
+    if (random.draw_event(0.2)) {
+      terms.lifetime = lifetime;
+    } else if (random.draw_event(0.25)) {
+      terms.expiry_time = kSimulatedWallClock.to_wall_time(to_virtual_time(transfer.start_s)) + lifetime;
+    }
+    if (transfer.duplicate_of) terms = scenario.transfers[*transfer.duplicate_of].removal;
+  }
+}
 
 }  // namespace crossflow

@@ -286,7 +286,9 @@ std::vector<Admission> list_admissions(const Scenario& scenario, const RunObserv
       admission.start_s = std::min(admission.start_s, attempt->start_s);
     // The record does not show when a cancelled or lost copy left, and a repetition may have replaced a lost one.
     const std::optional<double> released_s = deliveries[file.second].released_s;
-    const bool is_certain = released_s && deliveries[(*first)->row].acknowledged_s &&
+    // An evicted or expired file can leave its spool before its release.
+    const bool is_certain = released_s && scenario.transfers[file.second].removal == RemovalTerms() &&
+                            deliveries[(*first)->row].acknowledged_s &&
                             std::all_of(std::next(first), attempts.end(), [&](const ObservedSubmission* attempt) {
                               return attempt->start_s > *released_s;
                             });

@@ -70,7 +70,8 @@ SubmitRequest Scenario::make_submit_request(RowIndex row, WallTime now) const {
           .name = key.file_id + ".bin",
           .priority = transfers[row].priority,
           .size = transfers[row].size_bytes,
-          .deadline = deadline_s ? std::optional(now + from_seconds(*deadline_s)) : std::nullopt};
+          .deadline = deadline_s ? std::optional(now + from_seconds(*deadline_s)) : std::nullopt,
+          .removal = transfers[row].removal};
 }
 
 std::optional<RowIndex> Scenario::find_row(std::string_view tenant, std::string_view file_id) const {

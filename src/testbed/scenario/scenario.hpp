@@ -74,6 +74,7 @@ struct ScenarioTransfer {
   Priority priority = Priority::Normal;
   std::optional<RowIndex> duplicate_of;  ///< An earlier row that is no duplicate, with the same node, tenant and size.
   std::optional<double> deadline_s;      ///< From the submission that is accepted.
+  RemovalTerms removal;                  ///< Only fault trials set it.
 };
 
 /// `Slow` is never the action of a ScenarioFault; its rows become SlowFaults.

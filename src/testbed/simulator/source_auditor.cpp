@@ -10,9 +10,11 @@ SourceAuditor::SourceAuditor(const HostEnvironment& environment, Constellation& 
       recorder_(environment.recorder),
       constellation_(constellation),
       store_(store),
-      has_payload_(has_payload) {
+      has_payload_(has_payload),
+      removals_(environment) {
   for (RowIndex row = 0; row < scenario_.transfers.size(); ++row) {
     if (scenario_.is_submitted(row)) unfinished_rows_.insert(unfinished_rows_.end(), row);
+    has_removal_terms_ |= scenario_.transfers[row].removal != RemovalTerms();
   }
 }
 
@@ -26,6 +28,7 @@ void SourceAuditor::collect_answers(NodeIndex node, TimePoint now) {
     if (attempt.outcome == SubmissionOutcome::Accepted && exposed_rows_.erase(row) > 0 &&
         list_copies(node, /*compares_content=*/true)[row] == CopyState::Damaged)
       damaged_rows_.insert(row);
+    if (has_removal_terms_) removals_.add_attempt(attempt);
     recorder_.record_submission(std::move(attempt));
   }
   client.get_attempts().clear();
@@ -38,9 +41,11 @@ void SourceAuditor::audit_spool(NodeIndex node, bool compares_content, TimePoint
   std::erase_if(rows, [this](RowIndex row) {
     return is_cancel_requested(row) || store_.is_durably_released(scenario_.get_file_key(row));
   });
-  if (rows.empty()) return;
+  if (rows.empty() && !has_removal_terms_) return;
   const SpooledCopies copies = list_copies(node, compares_content);
+  removals_.audit_copies(copies, constellation_.get_hosts()[node].get_client(), now);
   std::erase_if(rows, [&](RowIndex row) {
+    if (removals_.is_removed(row)) return true;
     const auto copy = copies.find(row);
     if (copy != copies.end() && (copy->second == CopyState::Intact || damaged_rows_.contains(row))) return false;
     report_violation(Promise::NoLoss, row, "is accepted, but neither intact in its spool nor durable in the store",
@@ -71,6 +76,7 @@ void SourceAuditor::allow_silent_loss(RowIndex row, double time_s) {
 }
 
 void SourceAuditor::on_old_disk(NodeIndex node) {
+  removals_.allow_earlier_outcomes();
   const SpooledCopies copies = list_copies(node, /*compares_content=*/false);
   for (const RowIndex unfinished_row : unfinished_rows_) {
     const RowIndex row = scenario_.get_original_row(unfinished_row);
@@ -94,13 +100,15 @@ void SourceAuditor::handle_outcome(const ClientOutcome& outcome, TimePoint now) 
   const auto& [submitted_row, status] = outcome;
   const RowIndex row = scenario_.get_original_row(submitted_row);
   unfinished_rows_.erase(submitted_row);
-  if (status && status->state == TransferState::Cancelled) cancelled_rows_.insert(row);
+  if (status && is_cancelled(status->state)) cancelled_rows_.insert(row);
   if (status && status->state == TransferState::Acknowledged) {
     acknowledged_rows_.insert(row);
     store_.check_acknowledgement(status->key);
     recorder_.record_outcome({.row = row,
                               .time_s = to_run_seconds(now),
                               .duplicate_row = submitted_row == row ? std::nullopt : std::optional(submitted_row)});
+  } else if (status && (status->state == TransferState::Evicted || status->state == TransferState::Expired)) {
+    removals_.audit_outcome(row, *status, now);
   } else if (!is_explained(row, status)) {
     recorder_.record_outcome({submitted_row, to_run_seconds(now), /*is_acknowledged=*/false,
                               status
@@ -111,12 +119,15 @@ void SourceAuditor::handle_outcome(const ClientOutcome& outcome, TimePoint now) 
 
 bool SourceAuditor::is_explained(RowIndex row, const std::optional<TransferStatus>& status) const {
   if (!status) {
-    const bool may_be_final = is_cancel_requested(row) || store_.is_released(scenario_.get_file_key(row));
+    const bool may_be_final =
+        is_cancel_requested(row) || removals_.is_removed(row) || store_.is_released(scenario_.get_file_key(row));
     return reverted_rows_.contains(row) ||
            (may_be_final && nodes_without_history_.contains(scenario_.transfers[row].node));
   }
   // An old disk does not record a cancellation, so the ground's record of it is then a conflict.
-  return status->state == TransferState::Failed ? damaged_rows_.contains(row) : is_cancel_requested(row);
+  return status->state == TransferState::Failed
+             ? damaged_rows_.contains(row)
+             : is_cancel_requested(row) || (status->state == TransferState::Conflict && removals_.is_removed(row));
 }
 
 bool SourceAuditor::is_cancel_requested(RowIndex row) const {

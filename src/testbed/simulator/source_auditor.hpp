@@ -4,13 +4,13 @@
 #include <set>
 
 #include "testbed/simulator/fault_injector.hpp"
-#include "testbed/simulator/spool_inspection.hpp"
+#include "testbed/simulator/removal_auditor.hpp"
 #include "testbed/simulator/store_auditor.hpp"
 
 namespace crossflow {
 
-/// A file may end unacknowledged only if its client cancels it, a flipped bit has damaged it, an old disk lacks it, or
-/// an operator has destroyed it.
+/// A file may end unacknowledged only if its client cancels it, a flipped bit has damaged it, an old disk lacks it, an
+/// operator has destroyed it, or its own terms have removed it.
 class SourceAuditor final : public FaultObserver {
  public:
   SourceAuditor(const HostEnvironment& environment, Constellation& constellation, StoreAuditor& store,
@@ -56,6 +56,8 @@ class SourceAuditor final : public FaultObserver {
   Constellation& constellation_;
   StoreAuditor& store_;
   bool has_payload_;
+  RemovalAuditor removals_;
+  bool has_removal_terms_ = false;
 
   std::map<NodeIndex, std::optional<std::string>> spool_directories_;
   std::set<NodeIndex> nodes_without_history_;

@@ -30,6 +30,10 @@ Result<SpooledCopies> inspect_spool(const Scenario& scenario, const SimulatedDis
     for (const SpoolRecord& record : records) {
       const std::optional<RowIndex> row = scenario.find_row(record.key.tenant, record.key.file_id);
       if (!row) return make_error(ErrorCode::Corrupt, "no client submitted file ID {}", record.key.file_id);
+      if (const CancellationReason reason = record.status.reason; reason != CancellationReason::Cancelled) {
+        copies[*row] = reason == CancellationReason::Evicted ? CopyState::Evicted : CopyState::Expired;
+        continue;
+      }
       const bool is_intact =
           record.size == scenario.transfers[*row].size_bytes &&
           (compares_content ? verify_spooled_content(scenario, *row, *spool, record.handle).has_value()

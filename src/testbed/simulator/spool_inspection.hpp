@@ -11,7 +11,9 @@ namespace crossflow {
 enum class CopyState : std::uint8_t {
   Intact,
   Damaged,
-  Undescribed  ///< The content is intact, but the spool cannot read the manifest.
+  Undescribed,  ///< The content is intact, but the spool cannot read the manifest.
+  Evicted,
+  Expired
 };
 /// Keyed by original row.
 using SpooledCopies = std::map<RowIndex, CopyState>;

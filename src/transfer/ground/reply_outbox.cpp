@@ -77,6 +77,12 @@ void ReplyOutbox::add_deferral(NodeId source, std::uint32_t query_id) {
 
 void ReplyOutbox::add_store_notice(NodeId source) { add_report(source, /*subject=*/0, {}); }
 
+void ReplyOutbox::add_wall_time(NodeId source, WallTime time) {
+  status_format::Reply reply;
+  reply.set_wall_time_ms(std::max<std::int64_t>(time.time_since_epoch() / 1ms, 1));
+  add_report(source, /*subject=*/UINT64_MAX, std::move(reply));
+}
+
 void ReplyOutbox::add_report(NodeId source_id, std::uint64_t subject, status_format::Reply report) {
   Source& source = sources_[source_id];
   source.reports.push(subject, std::move(report));

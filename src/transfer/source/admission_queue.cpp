@@ -24,7 +24,8 @@ Result<std::unique_ptr<SpoolWriter>> AdmissionQueue::admit_file(const SubmitRequ
           ? make_error(ErrorCode::NoSpace,
                        R"(the spool is full, and a file of tenant "{}" with priority {} is waiting)", request.tenant,
                        to_string(waiting_priority))
-          : spool_.create_writer(request.tenant, request.size, source, request.file_id.value_or(""));
+          : spool_.create_writer(request.tenant, request.size, source, request.file_id.value_or(""),
+                                 {static_cast<std::uint8_t>(request.priority), now});
 
   const WaitingFile file{request.priority, request.name};
   lock.lock();

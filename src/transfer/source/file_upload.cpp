@@ -14,6 +14,15 @@ Result<> check_same_file(const SpoolRecord& known, const SpoolRecord& submitted)
                       "file ID '{}' of tenant '{}' already has other contents ({} bytes, SHA-256 {})", file_id, tenant,
                       known.size, to_hex(known.sha256));
   }
+  // The client would take the answer for a promise to keep the file. A watch repeats a file under its new settings.
+  if (known.status.state == SpoolState::Active && submitted.origin.watch_id == 0 &&
+      (known.removal.is_evictable > submitted.removal.is_evictable ||
+       known.removal.has_expiry() > submitted.removal.has_expiry())) {
+    return make_error(ErrorCode::Conflict,
+                      "file ID '{}' of tenant '{}' is already spooled as evictable or with an expiry; repeat those "
+                      "options, or use another file ID",
+                      file_id, tenant);
+  }
   if (known.manifest_hash == submitted.manifest_hash) return {};
   // Such a record of an earlier version cannot tell other metadata from another segment size, so the ground decides.
   if (known.status.state == SpoolState::Acknowledged && known.segment_bytes == 0 && known.name == submitted.name &&

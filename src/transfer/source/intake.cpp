@@ -41,12 +41,15 @@ Intake::Intake(IntakeSettings settings, Spool& spool, std::shared_ptr<const Flee
 
 void Intake::set_policy(std::shared_ptr<const FleetPolicy> policy) {
   TenantQuotas quotas;
+  TenantQuotas reserves;
   for (const auto& [tenant, tenant_policy] : *policy) {
-    if (const auto quota = tenant_policy.get_terms(settings_.domain).spool_quota_bytes) quotas[tenant] = *quota;
+    const TenantTerms& terms = tenant_policy.get_terms(settings_.domain);
+    if (terms.spool_quota_bytes) quotas[tenant] = *terms.spool_quota_bytes;
+    if (terms.spool_reserve_bytes > 0) reserves[tenant] = *terms.spool_reserve_bytes;
   }
   const std::scoped_lock lock(mutex_);
   if (observer_) observer_->on_policy(*policy, settings_.domain);
-  spool_.set_quotas(std::move(quotas));
+  spool_.set_quotas(std::move(quotas), std::move(reserves));
   policy_ = std::move(policy);
 }
 
@@ -72,7 +75,8 @@ Result<FileUpload> Intake::start_upload(const SubmitRequest& request, ContentRea
                     .status = {.priority = static_cast<std::uint8_t>(request.priority), .deadline = request.deadline},
                     .size = request.size.value_or(0),
                     .product = parse_product(request.metadata),
-                    .origin = request.origin};
+                    .origin = request.origin,
+                    .removal = request.removal};
   upload.metadata_ = request.metadata;
   ASSIGN_OR_RETURN(upload.known_record_, spool_.find_record(key));
   const std::optional<SpoolRecord>& known = upload.known_record_;

@@ -1,6 +1,18 @@
 #include "transfer/source/record_status.hpp"
 
 namespace crossflow {
+namespace {
+
+std::string describe_failure(const SpoolStatus& status) {
+  if (status.reason == CancellationReason::Cancelled || status.state == SpoolState::Acknowledged)
+    return status.failure_reason;
+  return fmt::format("{}{}",
+                     status.reason == CancellationReason::Evicted ? "evicted for a file of higher priority"
+                                                                  : "expired before its delivery",
+                     is_final(status.state) ? "" : ", unless the ground has already released it");
+}
+
+}  // namespace
 
 TransferState to_transfer_state(const SpoolStatus& status) {
   switch (status.state) {
@@ -13,7 +25,8 @@ TransferState to_transfer_state(const SpoolStatus& status) {
     case SpoolState::Acknowledged:
       return TransferState::Acknowledged;
     case SpoolState::Cancelled:
-      return TransferState::Cancelled;
+      if (status.reason == CancellationReason::Evicted) return TransferState::Evicted;
+      return status.reason == CancellationReason::Expired ? TransferState::Expired : TransferState::Cancelled;
     case SpoolState::Failed:
       break;
   }
@@ -43,9 +56,10 @@ TransferStatus to_transfer_status(const SpoolRecord& record) {
           .manifest_hash = record.manifest_hash,
           .accepted_time = record.accept_time,
           .finished_time = is_final(state) ? std::optional(record.status.update_time) : std::nullopt,
-          .failure_reason = record.status.failure_reason,
+          .failure_reason = describe_failure(record.status),
           .deadline = record.status.deadline,
-          .product = record.product};
+          .product = record.product,
+          .removal = record.removal};
 }
 
 }  // namespace crossflow

@@ -20,6 +20,7 @@ struct SendContext {
       settings.make_baseline_coding != nullptr ? settings.make_baseline_coding() : std::make_unique<SourceCoding>();
   SenderCounters counters;
   std::shared_ptr<const StreamSealer> sealer;  ///< For new streams. May be null.
+  std::optional<WallClock> ground_clock;       ///< From the latest reply with a time. Behind by that reply's delay.
   std::string received_key_announcement;
   std::string unsent_key_announcement;
   std::size_t buffered_symbols = 0;         ///< Read or being read, and not yet taken.

@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "transfer/source/deferral_queue.hpp"
+#include "transfer/source/expiry_schedule.hpp"
 #include "transfer/source/marker_dependencies.hpp"
 #include "transfer/source/record_status.hpp"
 #include "transfer/source/spool_reader.hpp"
@@ -41,6 +42,12 @@ Result<> request_cancellation(SpoolStatus& status) {
   return {};
 }
 
+Result<> expire_transfer(SpoolStatus& status) {
+  RETURN_IF_ERROR(require_active(status));
+  status.discard_content(CancellationReason::Expired);
+  return {};
+}
+
 Result<> mark_damaged(const Error& cause, SpoolStatus& status) {
   if (status.state != SpoolState::Active) return {};
   status.state = SpoolState::Failed;
@@ -53,6 +60,7 @@ void apply_outcome(DeliveryOutcome outcome, SpoolStatus& status) {
   if (outcome == DeliveryOutcome::Released) {
     status.state = SpoolState::Acknowledged;
     status.failure_reason.clear();
+    status.reason = {};
   } else if (status.state == SpoolState::Cancelling) {
     status.state = SpoolState::Cancelled;
   } else if (status.state != SpoolState::Failed) {
@@ -85,6 +93,12 @@ class SpoolSender final : public Sender, private TransferListener {
   /// Returns false if the transfer is already known.
   bool add_record(SpoolRecord record, bool may_be_sent, TimePoint now) {
     unaccepted_uploads_.erase(record.upload_id);
+    // Another upload can evict a file before the sender learns of its acceptance.
+    if (const auto current =
+            record.removal.is_evictable ? spool_.find_record(record.key).value_or(std::nullopt) : std::nullopt;
+        current && current->handle == record.handle) {
+      record.status = current->status;
+    }
     if (uploads_.contains(record.upload_id) && record.status.state == SpoolState::Active &&
         table_.find_transfer(record.key) == nullptr) {
       accept_upload(std::move(record), now);
@@ -119,6 +133,7 @@ class SpoolSender final : public Sender, private TransferListener {
   }
 
   void handle_accepted(AcceptedFile file, TimePoint now) override {
+    updater_.report_evictions(now);
     if (add_record(std::move(file.record), /*may_be_sent=*/file.is_duplicate, now)) ++context_.counters.accepted_files;
   }
 
@@ -197,8 +212,9 @@ class SpoolSender final : public Sender, private TransferListener {
   }
   void discard_transfer(const TransferKey& key, ChangeCallback callback, TimePoint now) override {
     add_client_change(key, std::move(callback), now, [](SpoolStatus& status) {
-      status.is_discarded = true;
-      return request_cancellation(status);
+      if (status.state == SpoolState::Acknowledged) return require_active(status);
+      status.discard_content(CancellationReason::Cancelled);
+      return Result<>();
     });
   }
   void fail_transfer(const DamagedCopy& copy, ChangeCallback callback, TimePoint now) override {
@@ -239,6 +255,9 @@ class SpoolSender final : public Sender, private TransferListener {
   std::string take_key_announcement() override { return std::exchange(context_.received_key_announcement, {}); }
   void send_key_announcement(const std::string& document) override { context_.unsent_key_announcement = document; }
   void set_wall_clock(WallClock wall_clock) override { context_.settings.wall_clock = wall_clock; }
+  [[nodiscard]] bool has_passed(WallTime time, TimePoint now) const override {
+    return expiries_.convert_time(time).value_or(TimePoint::max()) <= now;
+  }
   void set_path_available(bool is_available, TimePoint now) override {
     exchange_.set_path_available(is_available, now);
   }
@@ -283,6 +302,7 @@ class SpoolSender final : public Sender, private TransferListener {
     Transfer& transfer = aged != nullptr && aged->file && aged->file->is_ready() ? *aged : *flow.next_transfer;
     SymbolBatch batch = transfer.file->take_batch(max_symbol_count, deadline, now);
     CROSSFLOW_CHECK(transfer.phase == Sending && batch.get_symbol_count() <= max_symbol_count);
+    if (transfer.record.removal.is_evictable) spool_.mark_started(transfer.record.key);
     taken_symbol_count_ += batch.get_symbol_count();
     const SenderCounters& counters = context_.counters;
     CROSSFLOW_CHECK(taken_symbol_count_ ==
@@ -303,6 +323,8 @@ class SpoolSender final : public Sender, private TransferListener {
 
   std::optional<GroundRequest> poll_request(TimePoint now) override {
     end_deferrals(now);
+    while (const Transfer* expired = expiries_.take_expired_transfer(now))
+      updater_.add_change(expired->record.key, expire_transfer, nullptr);
     while (!changed_flow_indices_.empty()) {
       const std::size_t flow_index = *changed_flow_indices_.begin();
       start_queries(flows_[flow_index], now);
@@ -317,8 +339,9 @@ class SpoolSender final : public Sender, private TransferListener {
   [[nodiscard]] OptionalTime get_wake_time() const override {
     const std::optional<DeferralQueue::Retry> retry = deferrals_.find_next_retry();
     const OptionalTime deferral_end_time = retry ? retry->time : OptionalTime();
-    return get_earliest(get_earliest(exchange_.get_wake_time(), deferral_end_time),
-                        get_earliest(reader_.get_wake_time(), updater_.get_wake_time()));
+    return get_earliest(
+        get_earliest(exchange_.get_wake_time(), get_earliest(deferral_end_time, expiries_.get_wake_time())),
+        get_earliest(reader_.get_wake_time(), updater_.get_wake_time()));
   }
 
   [[nodiscard]] GroundCondition get_ground_condition() const override {
@@ -491,6 +514,7 @@ class SpoolSender final : public Sender, private TransferListener {
   void index_transfer(Transfer& transfer, TimePoint now) {
     for (Transfer* marker : dependencies_.update_transfer(transfer)) on_changed(*marker, now);
     record_listener_(transfer.record);
+    expiries_.update_transfer(transfer, now);
     table_.index_transfer(transfer);
     context_.counters.undeliverable_transfers = table_.count_undeliverable_transfers();
   }
@@ -509,7 +533,9 @@ class SpoolSender final : public Sender, private TransferListener {
         ++counters.conflicting_files;
         break;
       case SpoolState::Cancelled:
-        ++counters.cancelled_files;
+        ++(record.status.reason == CancellationReason::Evicted   ? counters.evicted_files
+           : record.status.reason == CancellationReason::Expired ? counters.expired_files
+                                                                 : counters.cancelled_files);
         break;
       case SpoolState::Acknowledged:
         ++counters.acknowledged_files;
@@ -630,6 +656,7 @@ class SpoolSender final : public Sender, private TransferListener {
   TimePoint small_file_query_end_time_ = TimePoint::min();
   TimePoint large_file_query_end_time_ = TimePoint::min();
   MarkerDependencies dependencies_;
+  ExpirySchedule expiries_{context_};
   std::map<std::uint64_t, std::unique_ptr<Transfer>> uploads_;    ///< By upload ID.
   std::map<std::uint64_t, UnacceptedUpload> unaccepted_uploads_;  ///< By upload ID, including closed uploads.
   std::int64_t next_upload_sequence_ = kFirstUploadSequence;

@@ -28,6 +28,8 @@ struct SenderSettings {
   /// Limit on the file data that all flows together hold in memory, beyond two generations for each flow.
   std::size_t max_read_ahead_bytes = 32 << 20;
   WallClock wall_clock;
+  /// Even without files, so that a later file can reach its expiry time without a contact.
+  bool queries_ground_clock = false;
   const PayloadHandler* payload = &get_spooled_payload_handler();
 };
 
@@ -46,6 +48,8 @@ struct SenderCounters {
   std::uint64_t acknowledged_files = 0;
   std::uint64_t acknowledged_bytes = 0;
   std::uint64_t cancelled_files = 0;
+  std::uint64_t evicted_files = 0;
+  std::uint64_t expired_files = 0;
   std::uint64_t conflicting_files = 0;
   std::uint64_t failed_files = 0;
   std::uint64_t open_transfers = 0;           ///< A gauge: transfers whose state is not final.
@@ -116,6 +120,8 @@ class Sender : public FlowSource {
   /// Adds `document` to the next query.
   virtual void send_key_announcement(const std::string& document) = 0;
   virtual void set_wall_clock(WallClock wall_clock) = 0;
+  /// Returns whether `time` has passed on both this node's clock and the ground's.
+  [[nodiscard]] virtual bool has_passed(WallTime time, TimePoint now) const = 0;
   /// Initially false. Without a path, the sender makes no request. Cheap if the value is unchanged.
   virtual void set_path_available(bool is_available, TimePoint now) = 0;
 

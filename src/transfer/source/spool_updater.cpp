@@ -25,7 +25,23 @@ std::optional<SpoolStatus> SpoolUpdater::take_running_status(const TransferKey& 
   return entry ? std::optional(std::move(entry.mapped())) : std::nullopt;
 }
 
+void SpoolUpdater::report_evictions(TimePoint now) {
+  for (const TransferKey& key : spool_.take_evicted_keys()) {
+    const std::optional<SpoolRecord> record = spool_.find_record(key).value_or(std::nullopt);
+    if (!record || record->status.state != SpoolState::Cancelling) continue;  // The running transaction has ended it.
+    needs_reclaim_ |= record->size >= kMinDeferredReclaimBytes;
+    start_reclaim();
+    Transfer* transfer = table_.find_transfer(key);
+    if (transfer == nullptr || transfer->record.handle != record->handle) continue;
+    // The spool skips any other update that has overlooked the eviction.
+    auto& statuses = running_transaction_.statuses;
+    if (statuses.contains(key) && statuses[key].state != SpoolState::Acknowledged) statuses.erase(key);
+    events_.on_committed(*transfer, std::exchange(transfer->record.status, record->status).state, now);
+  }
+}
+
 void SpoolUpdater::poll(TimePoint now) {
+  report_evictions(now);
   if (get_wake_time().value_or(TimePoint::max()) > now) return;
   earliest_start_time_.reset();  // Before the callbacks, which may call poll().
   Transaction transaction;
@@ -62,7 +78,9 @@ Result<> SpoolUpdater::apply_edit(Change& change, Transaction& transaction, Time
   SpoolStatus status = previous;
   RETURN_IF_ERROR(change.edit(status));
   if (is_final(previous.state)) return {};
-  if (status != previous) status.update_time = context_.settings.wall_clock.to_wall_time(now);
+  // The time of an eviction or an expiry stays that of the deletion.
+  if (status != previous && (previous.reason == CancellationReason::Cancelled || status.reason != previous.reason))
+    status.update_time = context_.settings.wall_clock.to_wall_time(now);
   transaction.statuses[change.key] = std::move(status);
   return {};
 }
@@ -94,6 +112,7 @@ void SpoolUpdater::report_replacements(TimePoint now) {
 }
 
 void SpoolUpdater::finish_transaction(const Result<>& result, TimePoint now) {
+  report_evictions(now);
   report_replacements(now);
   Transaction transaction = std::exchange(running_transaction_, {});
   const auto repeated_changes = std::ranges::stable_partition(transaction.changes, [this](const Change& change) {

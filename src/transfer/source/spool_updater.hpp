@@ -25,6 +25,9 @@ class SpoolUpdater {
   /// are then repeated for its replacement.
   std::optional<SpoolStatus> take_running_status(const TransferKey& key);
 
+  /// Reports the evictions, which the spool has made durable by itself. poll() does that too.
+  void report_evictions(TimePoint now);
+
   void poll(TimePoint now);
   [[nodiscard]] OptionalTime get_wake_time() const { return changes_.empty() ? std::nullopt : earliest_start_time_; }
 

@@ -28,6 +28,12 @@ constexpr Duration kStoreDownLifetime = 10s;
 constexpr Duration kAbortDelays[] = {1s, 3s, 12s, 48s};
 /// The staging of further uploads remains until its lease expires.
 constexpr std::size_t kMaxAbortCount = 1024;
+constexpr Duration kClockQueryInterval = 1h;
+
+std::string describe_cancellation(const SpoolRecord& record, const std::string& satellite) {
+  return encode_cancellation({record.status.reason, record.name, record.size, satellite, record.product.id,
+                              record.accept_time, record.status.update_time});
+}
 
 }  // namespace
 
@@ -58,7 +64,13 @@ void StatusExchange::abort_upload(const FileKey& key, std::uint64_t upload_id, T
 }
 
 void StatusExchange::set_path_available(bool is_available, TimePoint now) {
-  if (is_available && !is_path_available_) context_.repair_timeout.restart(now);
+  if (is_available && !is_path_available_) {
+    context_.repair_timeout.restart(now);
+    if (context_.settings.queries_ground_clock && !context_.ground_clock) {
+      clock_query_time_ = now;
+      clock_query_backoff_.reset_delay();
+    }
+  }
   is_path_available_ = is_available;
 }
 
@@ -74,6 +86,8 @@ std::optional<GroundRequest> StatusExchange::poll_request(TimePoint now) {
     status_format::Query query;
     query.set_query_id(first_query_id_ + static_cast<std::uint32_t>(sent_queries_.size()));
     const QueryTarget target = transfer.file->write_query(query, now);
+    if (query.file().is_cancellation())
+      query.mutable_file()->set_cancellation(describe_cancellation(transfer.record, context_.source.name));
     update_query_time(transfer);
     // The answer is either a report, which restores the usual interval, or a receipt that joins the backlog.
     if (transfer.query_time && transfer.file->get_state() == TransferState::AwaitingReceipt)
@@ -96,6 +110,14 @@ std::optional<GroundRequest> StatusExchange::poll_request(TimePoint now) {
   for (const GroundAddress destination : std::exchange(stale_routes_, {})) {
     status_format::Query query;
     byte_count += request.emplace_back(encode_query(query, destination)).payload.size();
+  }
+  if (clock_query_time_ && *clock_query_time_ <= now) {
+    status_format::Query query;
+    query.set_needs_time(true);
+    const GroundAddress destination{
+        static_cast<std::uint32_t>(derive_seed(first_query_id_, now.time_since_epoch().count()))};
+    byte_count += request.emplace_back(encode_query(query, destination)).payload.size();
+    clock_query_time_ = now + clock_query_backoff_.take_delay();
   }
   if (now >= weight_query_time_ + kWeightQueryInterval) {
     request.push_back({kStationAddress});
@@ -120,6 +142,7 @@ void StatusExchange::handle_reply(ByteView payload, TimePoint now) {
 
 OptionalTime StatusExchange::get_wake_time() const {
   OptionalTime time = schedule_.empty() ? OptionalTime() : schedule_.begin()->first.first;
+  time = get_earliest(time, clock_query_time_);
   if (!aborts_.empty()) time = get_earliest(time, aborts_.begin()->first);
   if (bytes_since_weight_query_ >= kWeightRefreshBytes)
     time = get_earliest(time, weight_query_time_ + 2 * kWeightQueryInterval);
@@ -188,6 +211,10 @@ Result<> StatusExchange::dispatch_reply(ByteView payload, TimePoint now) {
   request_credit_bytes_ = std::max(request_credit_bytes_, kRequestBytesPerReplyByte * payload.size());
   receipt_backlog_end_time_ = now + std::min<Duration>(reply.receipt_backlog_seconds() * 1s, kQueryLifetime);
   update_ground_condition(reply, now);
+  if (reply.wall_time_ms() > 0 && reply.wall_time_ms() < Duration::max() / 2ms) {
+    context_.ground_clock = WallClock{std::chrono::milliseconds(reply.wall_time_ms()) - now.time_since_epoch()};
+    clock_query_time_ = now + kClockQueryInterval;
+  }
   context_.received_key_announcement = reply.key_announcement();
   // A failed store may not have applied the aborts, so two more follow its last report.
   if (reply.is_store_down() || reply.deferred_query_ids_size() > 0) {

@@ -3,6 +3,7 @@
 
 #include <set>
 
+#include "base/core/backoff.hpp"
 #include "base/crypto/credentials.hpp"
 #include "transfer/source/transfer_table.hpp"
 
@@ -75,6 +76,8 @@ class StatusExchange {
   TimePoint earliest_request_time_;
   std::size_t request_credit_bytes_ = 0;
   TimePoint receipt_backlog_end_time_;
+  OptionalTime clock_query_time_;  ///< Of the next query for the ground's clock.
+  Backoff clock_query_backoff_{4s, 1h};
 
   std::deque<SentQuery> sent_queries_;
   std::uint32_t first_query_id_;  ///< Starts at random, so that replies to an earlier process match nothing.

@@ -34,6 +34,7 @@ struct Transfer {
   std::unique_ptr<Error> read_error;    ///< Set while a read of the spool is being retried.
   std::optional<SendOrder> send_order;  ///< Its key in its TenantFlow.
   OptionalTime query_time;              ///< Its key in the StatusExchange.
+  OptionalTime lifetime_end;            ///< Its key in the ExpirySchedule.
   std::uint64_t retirement_index = 0;   ///< How many transfers were retired before it.
 
   /// An upload is always in the phase Sending, and is in no TransferTable.

@@ -1,0 +1,66 @@
+#include "testbed/simulator/removal_auditor.hpp"
+
+#include "testbed/run_record/promise_checker.hpp"
+#include "testbed/simulated_catalog/simulated_catalog.hpp"
+
+namespace crossflow {
+
+void RemovalAuditor::add_attempt(const ObservedSubmission& attempt) {
+  // The write of an admitted file can still meet a full disk.
+  if (attempt.outcome == SubmissionOutcome::Refused && attempt.reason.find("No space left") == std::string::npos)
+    return;
+  const RowIndex row = environment_.scenario.get_original_row(attempt.row);
+  double& start_s = start_times_s_.try_emplace(row, attempt.start_s).first->second;
+  start_s = std::min(start_s, attempt.start_s);
+  end_times_s_[row] = attempt.end_s;
+}
+
+void RemovalAuditor::audit_copies(const SpooledCopies& copies, const SimulatedClient& client, TimePoint now) {
+  for (const auto& [row, state] : copies) {
+    if (state < CopyState::Evicted || !removed_rows_.insert(row).second) continue;
+    if (state == CopyState::Evicted && !may_evict(row, client, now))
+      report_violation(row, "is evicted, but is not evictable for any file that is being submitted", now);
+    if (state == CopyState::Expired && !may_expire(row, now))
+      report_violation(row, "is expired, but has not reached an expiry", now);
+  }
+}
+
+bool RemovalAuditor::may_evict(RowIndex row, const SimulatedClient& client, TimePoint now) const {
+  std::set<RowIndex> submitted_rows = client.list_uploading_rows();
+  for (const auto& [other_row, end_s] : end_times_s_) {
+    if (end_s == to_run_seconds(now)) submitted_rows.insert(other_row);
+  }
+  const ScenarioTransfer& evicted = environment_.scenario.transfers[row];
+  return evicted.removal.is_evictable && std::ranges::any_of(submitted_rows, [&](RowIndex other_row) {
+           const ScenarioTransfer& other = environment_.scenario.transfers[other_row];
+           return other.node == evicted.node && other.tenant == evicted.tenant && other.priority > evicted.priority;
+         });
+}
+
+bool RemovalAuditor::may_expire(RowIndex row, TimePoint now) const {
+  const RemovalTerms& terms = environment_.scenario.transfers[row].removal;
+  if (terms.expiry_time) return kSimulatedWallClock.to_wall_time(now) >= *terms.expiry_time;
+  return terms.lifetime && start_times_s_.contains(row) &&
+         now >= to_virtual_time(start_times_s_.at(row)) + *terms.lifetime;
+}
+
+void RemovalAuditor::audit_outcome(RowIndex row, const TransferStatus& status, TimePoint now) {
+  if (!is_removed(row)) report_violation(row, "has an outcome that its spool never had", now);
+  if (!checks_catalog_) return;
+  const Scenario& scenario = environment_.scenario;
+  const auto rows = environment_.catalog->get_database().read_rows(
+      {"SELECT 1 FROM files WHERE tenant = $1 AND file_id = $2 AND outcome = 'cancel' AND reason = $3 AND name = $4"
+       " AND size = $5 AND satellite = $6 AND release_time > 0",
+       {status.key.tenant, status.key.file_id, to_string(status.state), scenario.make_submit_request(row).name,
+        scenario.transfers[row].size_bytes, scenario.nodes[scenario.transfers[row].node].name}});
+  if (rows.value().empty())
+    report_violation(row, fmt::format("is {}, but the catalog does not say so", to_string(status.state)), now);
+}
+
+void RemovalAuditor::report_violation(RowIndex row, std::string_view problem, TimePoint now) {
+  environment_.recorder.record_violation(
+      Promise::NoLoss,
+      fmt::format("at {:.2f} s, {} {}", to_run_seconds(now), describe_row(environment_.scenario, row), problem));
+}
+
+}  // namespace crossflow

@@ -1,0 +1,36 @@
+// Checks each eviction and expiry against the terms of its file, and against the catalog.
+#pragma once
+
+#include "testbed/simulator/simulated_host.hpp"
+#include "testbed/simulator/spool_inspection.hpp"
+
+namespace crossflow {
+
+/// Each `row` is an original row.
+class RemovalAuditor {
+ public:
+  explicit RemovalAuditor(const HostEnvironment& environment) : environment_(environment) {}
+
+  void add_attempt(const ObservedSubmission& attempt);
+  /// Judges the removals that `copies` shows for the first time, which must be in the step that made them.
+  void audit_copies(const SpooledCopies& copies, const SimulatedClient& client, TimePoint now);
+  /// Call it when a client learns that its file is evicted or expired.
+  void audit_outcome(RowIndex row, const TransferStatus& status, TimePoint now);
+  /// After a restart on an old disk, the catalog may have the outcome of the state that was undone.
+  void allow_earlier_outcomes() { checks_catalog_ = false; }
+
+  [[nodiscard]] bool is_removed(RowIndex row) const { return removed_rows_.contains(row); }
+
+ private:
+  [[nodiscard]] bool may_evict(RowIndex row, const SimulatedClient& client, TimePoint now) const;
+  [[nodiscard]] bool may_expire(RowIndex row, TimePoint now) const;
+  void report_violation(RowIndex row, std::string_view problem, TimePoint now);
+
+  HostEnvironment environment_;
+  bool checks_catalog_ = true;
+  std::map<RowIndex, double> start_times_s_;  // Of the first attempt that was not refused.
+  std::map<RowIndex, double> end_times_s_;    // Of the latest such attempt.
+  std::set<RowIndex> removed_rows_;
+};
+
+}  // namespace crossflow
