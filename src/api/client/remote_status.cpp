@@ -4,6 +4,7 @@
 #include <thread>
 
 #include "api/client/http_client.hpp"
+#include "api/client/progress_text.hpp"
 #include "api/client/report_text.hpp"
 #include "api/client/text_table.hpp"
 #include "api/common/url_encoding.hpp"
@@ -15,8 +16,12 @@ namespace {
 
 using Json = nlohmann::ordered_json;
 
+constexpr Duration kProgressInterval = 1s;
+
 /// A state of a later version counts as open.
 TransferStatus get_status(const Json& transfer) {
+  if (transfer.value("state", "") == "lost")
+    return {.key = {transfer.at("tenant"), transfer.at("file_id")}, .state = TransferState::Failed, .failure_reason = "it is declared lost"};
   return {.key = {transfer.at("tenant"), transfer.at("file_id")},
           .state = parse_transfer_state(transfer.value("state", "")).value_or(TransferState::Queued),
           .failure_reason = transfer.at("failure_reason").is_null() ? "" : transfer.value("failure_reason", "")};
@@ -46,9 +51,38 @@ std::string format_details(const Json& transfer) {
   return heading + format_text_table(rows, "  ");
 }
 
+FileKey split_key(const std::string& default_tenant, const std::string& text) {
+  const std::size_t separator = text.find('/');
+  return {separator == std::string::npos ? default_tenant : text.substr(0, separator), text.substr(separator + 1)};
+}
+
+Result<> print_progress(HttpClient& client, const FileKey& key, bool prints_json, OptionalTime wait_deadline,
+                        CommandOutput& output) {
+  const std::string target = make_progress_target(key.tenant, key.file_id);
+  ASSIGN_OR_RETURN(Json progress, client.send_get(target).and_then(parse_json_object));
+  const auto is_open = [](const Json& file) { return file.at("report_time").is_string(); };
+  while (wait_deadline && std::any_of(progress.at("files").begin(), progress.at("files").end(), is_open)) {
+    if (TimePoint::clock::now() >= *wait_deadline)
+      return make_error(ErrorCode::Unavailable, "--timeout has passed, and {} is still open", key.file_id);
+    std::this_thread::sleep_for(kProgressInterval);
+    progress = client.send_get(target).and_then(parse_json_object).value_or(progress);
+  }
+  ASSIGN_OR_RETURN(const std::string text, prints_json ? dump_json(progress) + '\n' : format_progress(progress));
+  output.print_text(text);
+  if (!wait_deadline || progress.at("released_count") >= progress.at("file_count")) return {};
+  return make_error(ErrorCode::Conflict, "{}/{} is {}", key.tenant, key.file_id, progress.value("state", ""));
+}
+
 Result<> print_transfer(HttpClient& client, const ClientOptions& client_options, const std::string& text,
                         OptionalTime wait_deadline, CommandOutput& output) {
-  ASSIGN_OR_RETURN(Json transfers, find_remote_transfers(client, client_options.tenant, text));
+  const FileKey key = split_key(client_options.tenant, text);
+  Result<Json> matches = find_remote_transfers(client, client_options.tenant, text);
+  // The ID may be a product's, and a tenant may not ask the satellites.
+  if (!matches && !key.tenant.empty() && matches.error().code != ErrorCode::Unavailable) {
+    Result<> result = print_progress(client, key, client_options.prints_json, wait_deadline, output);
+    if (result || result.error().code != ErrorCode::NotFound || matches.error().code != ErrorCode::NotFound) return result;
+  }
+  ASSIGN_OR_RETURN(Json transfers, std::move(matches));
   const auto is_open = [](const Json& transfer) { return !is_final(get_status(transfer).state); };
   while (wait_deadline && std::any_of(transfers.begin(), transfers.end(), is_open)) {
     if (TimePoint::clock::now() >= *wait_deadline)
@@ -74,11 +108,9 @@ Result<Json> parse_json_object(const std::string& text) {
 }
 
 Result<Json> find_remote_transfers(HttpClient& client, const std::string& default_tenant, const std::string& text) {
-  const std::size_t separator = text.find('/');
-  const std::string tenant = separator == std::string::npos ? default_tenant : text.substr(0, separator);
-  const std::string target =
-      fmt::format("/v1/fleet/transfers/{}?tenant={}", encode_url_component(text.substr(separator + 1)),
-                  encode_url_component(tenant));
+  const FileKey key = split_key(default_tenant, text);
+  const std::string target = fmt::format("/v1/fleet/transfers/{}?tenant={}", encode_url_component(key.file_id),
+                                         encode_url_component(key.tenant));
   ASSIGN_OR_RETURN(const Json response, client.send_get(target).and_then(parse_json_object));
   if (!response.at("transfers").empty()) return response.at("transfers");
   return make_error(ErrorCode::NotFound, "no satellite that is in contact has a transfer \"{}\"", text);

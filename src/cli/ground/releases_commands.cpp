@@ -165,7 +165,10 @@ void add_releases_commands(CLI::App& app, int& exit_code) {
       ->excludes("--cursor")
       ->excludes("--follow");
   for (CLI::App* const command : {list, verify, fetch}) add_filter_options(*command, *options);
-  for (CLI::App* const command : {list, verify, fetch, usage}) add_api_options(*command, *options);
+  CLI::App* const status = add_store_command(
+      *releases, "status", "Show the progress and the estimated arrival of a file or a product", run_status_command);
+  status->add_option("id", options->file_ids, "The ID of a file or a product")->required()->expected(1);
+  for (CLI::App* const command : {list, verify, fetch, status, usage}) add_api_options(*command, *options);
 
   CLI::App* const serve =
       add_whole_store_command(*releases, "serve", "Answer the queries of tenants on other machines", run_serve_command);

@@ -1,5 +1,6 @@
 #include "ground/delivery/delivery_scheduler.hpp"
 
+#include "ground/delivery/ending_events.hpp"
 #include "ground/delivery/product_delivery.hpp"
 #include "ground/delivery/products.hpp"
 
@@ -90,6 +91,7 @@ void DeliveryScheduler::add_lanes(const CatalogReader& reader) {
         Lane{kind, store_id, size_class, std::clamp<std::size_t>(settings_.thread_count, 1, max_job_count)});
   };
   add_lane(LaneKind::ProductCompletion, 0, 0, kMaxOtherJobCount);
+  if (settings_.follows_log) add_lane(LaneKind::Ending, 0, 0, kMaxOtherJobCount);
   if (settings_.follows_log) add_lane(LaneKind::ProductTimeout, 0, 0, kMaxOtherJobCount);
   for (const auto& [store_id, location] : reader.get_store_locations()) {
     if (settings_.content_retention) add_lane(LaneKind::Removal, store_id, 0, kMaxOtherJobCount);
@@ -128,6 +130,11 @@ Statement DeliveryScheduler::make_query(const Lane& lane, WallTime wall_time) co
                       lane.store_id, lane.size_class}};
   };
   switch (lane.kind) {
+    case LaneKind::Ending:
+      return make_statement(
+          "SELECT end_time, file_id FROM acceptances WHERE tenant = $1 AND is_event_due = 1 AND (end_time, file_id) > ($2, $3)"
+          " AND end_time >= (SELECT start_time FROM delivery_tenants WHERE tenant = $1) ORDER BY end_time, file_id LIMIT $5",
+          0s);
     case LaneKind::ProductTimeout:
       return make_statement(
           "SELECT last_release_time, product FROM delivery_products WHERE tenant = $1 AND event = 'none'"
@@ -216,6 +223,11 @@ void DeliveryScheduler::collect_jobs(TimePoint now) {
 }
 
 bool DeliveryScheduler::run_job(const CatalogReader& reader, LaneKind kind, const SqlRow& row) {
+  if (kind == LaneKind::Ending) {
+    const Result<> result = announce_ending(reader, table_, targets_, row[1].get_text());
+    if (!result) settings_.report_failure("event", row[1].get_text(), result.error());
+    return result.has_value();
+  }
   if (kind <= LaneKind::ProductCompletion) {
     const std::string& product = row[1].get_text();
     const auto event = announce_product(reader, table_, targets_, product, kind == LaneKind::ProductTimeout);

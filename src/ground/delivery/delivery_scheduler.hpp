@@ -1,4 +1,4 @@
-// Runs one tenant's deliveries, removals and product events. Each kind of work, store and size class is a lane with
+// Runs one tenant's deliveries, removals and events. Each kind of work, store and size class is a lane with
 // threads of its own, so neither a large file nor a failed store nor a retry delays the others.
 #pragma once
 
@@ -45,7 +45,7 @@ class DeliveryScheduler {
   Result<> stop_publications() { return files_.stop_publications(); }
 
  private:
-  enum class LaneKind : std::uint8_t { ProductTimeout, ProductCompletion, New, Retry, Removal };
+  enum class LaneKind : std::uint8_t { Ending, ProductTimeout, ProductCompletion, New, Retry, Removal };
 
   /// Makes passes over the rows of one query, whose first two columns order them. The second identifies the job.
   struct Lane {

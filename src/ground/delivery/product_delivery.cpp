@@ -1,12 +1,39 @@
 #include "ground/delivery/product_delivery.hpp"
 
 #include <nlohmann/json.hpp>
+#include <set>
 
 #include "base/core/json_text.hpp"
 #include "base/naming/product_metadata.hpp"
 #include "ground/delivery/products.hpp"
 
 namespace crossflow {
+namespace {
+
+constexpr std::size_t kMaxMissingFileCount = 1000;
+
+/// Returns the members that are not released, and those that wait for their delivery. A member whose name is in `names`
+/// has been replaced.
+Result<nlohmann::json> list_missing_files(const CatalogReader& reader, const std::string& tenant, const std::string& product,
+                                          const std::map<std::string, std::string>& names) {
+  ASSIGN_OR_RETURN(
+      const auto rows,
+      reader.read_rows({"SELECT file_id, name, state FROM acceptances WHERE tenant = $1 AND product = $2 AND product <> ''"
+                        " UNION ALL SELECT file_id, (SELECT name FROM releases JOIN files USING (file_number)"
+                        " WHERE releases.tenant = $1 AND sequence = deliveries.sequence), 'released' FROM deliveries"
+                        " WHERE tenant = $1 AND product = $2 AND product <> '' AND location IS NULL ORDER BY 1",
+                        {tenant, product}}));
+  std::set<std::string> delivered_names;
+  for (const auto& [file_id, name] : names) delivered_names.insert(name);
+  nlohmann::json files = nlohmann::json::array();
+  for (const SqlRow& row : rows) {
+    if (files.size() < kMaxMissingFileCount && !delivered_names.contains(row[1].get_text()))
+      files.push_back({{"file_id", row[0].get_text()}, {"name", row[1].get_text()}, {"state", row[2].get_text()}});
+  }
+  return files;
+}
+
+}  // namespace
 
 std::optional<Statement> make_arrival_statement(const LedgerRecord& record) {
   const std::optional<Product> product = find_product(*record.release);
@@ -62,7 +89,10 @@ Result<std::optional<std::string>> announce_product(const CatalogReader& reader,
   if (targets.send_event) {
     nlohmann::json data{
         {"tenant", tenant}, {"product", product}, {"file_ids", file_ids}, {"file_count", state[0].get_integer()}};
-    if (has_directory) data["location"] = directory;
+    if (has_directory && !file_ids.empty()) data["location"] = directory;
+    if (!is_complete) {
+      ASSIGN_OR_RETURN(data["missing"], list_missing_files(reader, tenant, product, names));
+    }
     RETURN_IF_ERROR(targets.send_event("product." + event, tenant + "/" + product,
                                        WallTime(state[2].get_integer() * 1us), dump_json(data)));
   }

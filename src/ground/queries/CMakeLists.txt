@@ -1,1 +1,4 @@
-crossflow_add_module(queries crossflow_log_cursors crossflow_client crossflow_pages_common)
+crossflow_embed_text(page assets/tenant.html)
+crossflow_embed_text(script assets/tenant.js)
+
+crossflow_add_module(queries crossflow_acceptances crossflow_log_cursors crossflow_client crossflow_pages_common)

@@ -1,6 +1,7 @@
 #include <nlohmann/json.hpp>
 
 #include "api/client/http_client.hpp"
+#include "api/client/progress_text.hpp"
 #include "api/common/api_json.hpp"
 #include "api/common/url_encoding.hpp"
 #include "base/core/json_text.hpp"
@@ -85,6 +86,11 @@ class ApiSource final : public ReleaseSource {
 
   Result<std::string> read_usage(const std::optional<std::string>& tenant, Period period) override {
     return send_request_(make_target("/v1/usage", tenant, period));
+  }
+
+  Result<std::string> read_progress(const FileKey& key) override {
+    RETURN_IF_ERROR(validate_file_key(key));
+    return send_request_(make_progress_target(key.tenant, key.file_id));
   }
 
  private:

@@ -1,11 +1,15 @@
 #include "ground/queries/query_commands.hpp"
 
+#include <nlohmann/json.hpp>
 #include <set>
 #include <thread>
 
+#include "api/client/progress_text.hpp"
+#include "api/client/remote_status.hpp"
 #include "api/tenant_access/tenant_group.hpp"
 #include "base/core/posix.hpp"
 #include "fleet/pages/common/access_token.hpp"
+#include "fleet/pages/common/page_assets.hpp"
 #include "ground/queries/release_api.hpp"
 #include "ground/queries/release_output.hpp"
 #include "ground/queries/release_verifier.hpp"
@@ -15,6 +19,12 @@ namespace crossflow {
 namespace {
 
 constexpr Duration kPollInterval = 250ms;
+constexpr char kPage[] =
+#include "ground/queries/page.inc"
+    ;
+constexpr char kScript[] =
+#include "ground/queries/script.inc"
+    ;
 
 Result<ReleaseFilter> parse_filter(const ReleaseOptions& options) {
   if (!options.file_ids.empty() && !options.tenant)
@@ -162,6 +172,16 @@ Result<> run_verify_command(const CatalogAddress& address, const ReleaseOptions&
   return options.skips_removed && removed_count > 0 && verifier.is_empty() ? Result<>() : verifier.get_outcome();
 }
 
+Result<> run_status_command(const CatalogAddress& address, const ReleaseOptions& options) {
+  RETURN_IF_ERROR(parse_filter(options));
+  ASSIGN_OR_RETURN(const auto source, open_release_source(address, options));
+  const Result<std::string> response = source->read_progress({*options.tenant, options.file_ids.at(0)});
+  ASSIGN_OR_RETURN(const std::string text,
+                   options.is_json ? response : response.and_then(parse_json_object).and_then(format_progress));
+  fmt::print("{}", text);
+  return {};
+}
+
 Result<> run_usage_command(const CatalogAddress& address, const ReleaseOptions& options) {
   ASSIGN_OR_RETURN(const Period period, parse_period(options.start_time, options.end_time));
   ASSIGN_OR_RETURN(const auto source, open_release_source(address, options));
@@ -189,6 +209,7 @@ Result<> run_serve_command(const CatalogAddress& address, const ReleaseOptions& 
       return handler(request);
     };
   }
+  add_page_routes(routes, kPage, kScript);
   return serve_until_signal(listen_address, std::move(routes), options.host_names,
                             [](const std::string& url) { return "Serving releases: " + url; });
 }

@@ -3,6 +3,7 @@
 #include <semaphore>
 
 #include "daemon/http/request_parameters.hpp"
+#include "ground/queries/progress_query.hpp"
 #include "ground/queries/release_api.hpp"
 #include "ground/queries/release_output.hpp"
 #include "ground/queries/usage_query.hpp"
@@ -75,6 +76,14 @@ Result<HttpResponse> get_release(const std::shared_ptr<OpenCatalog>& catalog, co
   return HttpResponse{.body = encode_release(release) + "\n"};
 }
 
+Result<HttpResponse> get_progress(const std::shared_ptr<OpenCatalog>& catalog, const HttpRequest& request) {
+  ASSIGN_OR_RETURN(const std::string tenant, get_required_parameter(request, "tenant"));
+  RETURN_IF_ERROR(request.caller.authorize_tenant(tenant));
+  ASSIGN_OR_RETURN(const CatalogReader reader, catalog->start_query());
+  ASSIGN_OR_RETURN(std::string body, query_progress(reader, {tenant, request.path_arguments[0]}, WallTime::clock::now()));
+  return HttpResponse{.body = std::move(body)};
+}
+
 Result<HttpResponse> get_usage(const std::shared_ptr<OpenCatalog>& catalog, const HttpRequest& request) {
   ASSIGN_OR_RETURN(const auto tenant, get_authorized_tenant(request));
   ASSIGN_OR_RETURN(const Period period, get_period(request));
@@ -104,6 +113,7 @@ std::vector<HttpRoute> make_release_routes(const std::shared_ptr<OpenCatalog>& c
               {"tenant", "since", "until", "satellite", "product", "metadata.", "order", "losses", "cursor", "limit"},
               list_releases),
           make_route("/v1/releases/{file_id}", {"tenant", "check"}, get_release),
+          make_route("/v1/progress/{id}", {"tenant"}, get_progress),
           make_route("/v1/usage", {"tenant", "since", "until"}, get_usage)};
 }
 

@@ -11,6 +11,7 @@
 #include "ground/catalog/recovery.hpp"
 #include "ground/database/schema.hpp"
 #include "ground/queries/exported_log.hpp"
+#include "ground/queries/progress_query.hpp"
 #include "ground/queries/release_api.hpp"
 #include "ground/queries/usage_query.hpp"
 
@@ -40,6 +41,11 @@ class CatalogSource final : public ReleaseSource {
   Result<std::string> read_usage(const std::optional<std::string>& tenant, Period period) override {
     ASSIGN_OR_RETURN(const CatalogReader reader, catalog_->start_query());
     return query_usage(reader, tenant, period, /*includes_entitlements=*/true).map(encode_usage_response);
+  }
+
+  Result<std::string> read_progress(const FileKey& key) override {
+    ASSIGN_OR_RETURN(const CatalogReader reader, catalog_->start_query());
+    return query_progress(reader, key, WallTime::clock::now());
   }
 
   Result<> check_store(const ListedRelease& release) override { return catalog_->check_store(release); }

@@ -18,6 +18,10 @@ class ReleaseSource {
   virtual Result<ListedRelease> read_release(const FileKey& key) = 0;
   /// Returns a result of encode_usage_response().
   virtual Result<std::string> read_usage(const std::optional<std::string>& tenant, Period period) = 0;
+  /// Returns a result of query_progress().
+  virtual Result<std::string> read_progress(const FileKey& /*key*/) {
+    return make_error(ErrorCode::InvalidArgument, "a store lists only released files; add --socket or --url");
+  }
   /// As OpenCatalog::check_store(). A tenant without the API cannot read the records for that.
   virtual Result<> check_store(const ListedRelease& /*release*/) { return {}; }
 };

@@ -34,11 +34,6 @@ HttpRoute require_token(HttpRoute route, const std::string& token) {
   return route;
 }
 
-HttpRoute make_constant_route(const char* path, const char* content_type, std::string body) {
-  const HttpResponse response{.body = std::move(body), .content_type = content_type};
-  return {"GET", path, {}, [response](const HttpRequest& /*request*/) { return response; }};
-}
-
 HttpRoute make_forwarding_route(const std::string& socket_path, const char* method, const char* path,
                                 std::vector<std::string> parameters = {}) {
   return {method, path, std::move(parameters), [socket_path](const HttpRequest& request) {
@@ -61,6 +56,7 @@ Result<std::vector<HttpRoute>> make_api_routes(const FleetOptions& fleet, bool a
       make_forwarding_route(socket_path, "GET", "/v1/fleet/usage", {"since", "until"}),
       make_forwarding_route(socket_path, "GET", "/v1/fleet/transfers", {"node", "tenant", "contains", "limit"}),
       make_forwarding_route(socket_path, "GET", "/v1/fleet/transfers/{file_id}", {"tenant"}),
+      make_forwarding_route(socket_path, "GET", "/v1/progress/{id}", {"tenant"}),
       make_forwarding_route(socket_path, "GET", "/v1/fleet/search", {"node", "tenant", "contains", "limit"}),
       make_forwarding_route(socket_path, "GET", "/v1/fleet/rollouts"),
       make_forwarding_route(socket_path, "GET", "/v1/fleet/rollouts/{id}"),
@@ -95,9 +91,7 @@ Result<> serve_operations_page(const FleetOptions& fleet, const OperationsPageOp
   RETURN_IF_ERROR(check_ground_socket(fleet.socket_path));
   ASSIGN_OR_RETURN(std::vector<HttpRoute> routes, make_api_routes(fleet, options.allows_commands));
   for (HttpRoute& route : routes) route = require_token(route, token);
-  routes.push_back(make_constant_route("/", kHtmlContentType, kPage));
-  routes.push_back(make_constant_route("/style.css", "text/css; charset=utf-8", get_common_style()));
-  routes.push_back(make_constant_route("/script.js", "text/javascript; charset=utf-8", get_common_script() + kScript));
+  add_page_routes(routes, kPage, kScript);
 
   return serve_until_signal(address, std::move(routes), options.host_names, [&](const std::string& url) {
     // A browser never sends a URL's fragment, so the token appears in no proxy's log.

@@ -16,9 +16,9 @@ const WAIT_REASONS = new Map([
 // `answers` has the satellites' latest answer for each text that they were asked.
 let fileSearch = { text: '', tenant: '', node: '', answers: new Map() };
 
-const isUndeliverable = (transfer) => ['conflict', 'failed'].includes(transfer.state);
+const isUndeliverable = (transfer) => ['conflict', 'failed', 'missing'].includes(transfer.state);
 
-const isFinal = (transfer) => ['acknowledged', 'cancelled', 'evicted', 'expired'].includes(transfer.state);
+const isFinal = (transfer) => ['acknowledged', 'cancelled', 'evicted', 'expired', 'lost'].includes(transfer.state);
 
 // Returns a sentence that names the satellites that a search cannot reach, or ''.
 function describeUnreachedSatellites(node) {
@@ -79,16 +79,25 @@ async function findMatches({ node, answers }, text, tenant) {
   };
 }
 
+// Adds the progress of the file or product whose ID is `text`, if there is one.
+async function findMatchesAndProgress(search, text, tenant) {
+  const listing = await findMatches(search, text, tenant);
+  const owner = tenant || listing.transfers.find((row) => [row.file_id, row.product].includes(text))?.tenant;
+  if (!text || !owner) return listing;
+  const progress = await callApi(`v1/progress/${encodeURIComponent(text)}`, { tenant: owner }).catch(() => null);
+  return { ...listing, progress };
+}
+
 // A text with a slash is a part of a name or, if no name has it, TENANT/FILE_ID.
 async function findTransfers(search) {
-  const listing = await findMatches(search, search.text, search.tenant);
+  const listing = await findMatchesAndProgress(search, search.text, search.tenant);
   const [, tenant, fileId] = search.text.match(/^([^/]+)\/([^/]+)$/) ?? [];
   if (!tenant || listing.match_count > 0 || ![tenant, ''].includes(search.tenant)) return listing;
-  return findMatches(search, fileId, tenant);
+  return findMatchesAndProgress(search, fileId, tenant);
 }
 
 function createTransferState(state, { wait_reason: waitReason, failure_reason: failureReason }) {
-  const tone = state === 'acknowledged' ? 'good' : failureReason ? 'bad' : '';
+  const tone = state === 'acknowledged' ? 'good' : failureReason || ['lost', 'missing'].includes(state) ? 'bad' : '';
   return createAnnotated(
     createStatus(formatIdentifier(state), tone),
     failureReason ?? WAIT_REASONS.get(waitReason) ?? waitReason?.replaceAll('_', ' '),
@@ -102,6 +111,7 @@ function createTransferSource(node, { age_s: age }) {
 // `listing` is the result of findTransfers(), or { error }.
 function drawTransfers(listing, allowsCommands) {
   setContent('search-note', [listing.error, listing.note].filter(Boolean).join(' '));
+  setContent('search-progress', listing.progress ? describeProgress(listing.progress) : '');
   const createChangeLink = (_, { node, tenant, file_id: fileId, priority, state }) =>
     isFinal({ state })
       ? ABSENT
