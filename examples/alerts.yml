@@ -23,6 +23,15 @@ groups:
         expr: crossflow_sender_undeliverable_transfers > 0
         labels: { severity: critical }
         annotations: { summary: "{{ $labels.instance }} holds a damaged or conflicting file. See crossflow status." }
+      - alert: CrossflowFilesMissing
+        expr: crossflow_tenant_missing_files > 0
+        for: 5m
+        labels: { severity: critical }
+        annotations: { summary: "A spool has lost files of {{ $labels.tenant }}. See crossflow fleet transfers --state missing." }
+      - alert: CrossflowFileWaitsLong
+        expr: crossflow_tenant_oldest_unsent_age_seconds > 6 * 3600
+        labels: { severity: warning }
+        annotations: { summary: "A file of {{ $labels.tenant }} has waited for over 6 hours. See crossflow fleet transfers." }
       - alert: CrossflowSpoolNearlyFull
         expr: crossflow_spool_used_bytes / crossflow_spool_capacity_bytes > 0.8
         for: 10m

@@ -3,6 +3,7 @@
 import json
 import os
 import re
+import shutil
 import signal
 import subprocess
 import threading
@@ -17,8 +18,9 @@ import pytest
 import yaml
 
 from browser import Browser, get_http_status
+from catalog_access import adopt_store, remove_catalog, run_sql
 from fleet_operator import Operator
-from local_fleet import BINARY, REPOSITORY, TENANT, LocalFleet, Node, run_crossflow, wait_until
+from local_fleet import BINARY, LAST_RELEASE_BINARY, REPOSITORY, TENANT, LocalFleet, Node, run_crossflow, wait_until
 from operations_page import serve_page
 
 SCHEMAS = yaml.safe_load((REPOSITORY / "docs/openapi.yaml").read_text())["components"]["schemas"]
@@ -177,3 +179,128 @@ def test_webhooks_announce_a_cancelled_file_and_name_it_as_missing(fleet: LocalF
     assert incomplete["file_ids"] == [file_ids["preview"]]
     assert {file["file_id"]: file["state"] for file in incomplete["missing"]} == {
         file_ids["scene"]: "cancelled", file_ids["mask"]: "queued"}
+
+
+def list_states(operator: Operator, *arguments: str) -> dict[str, str]:
+    return {row["file_id"]: row["state"] for row in operator.run_json("transfers", *arguments)["transfers"]}
+
+
+def wait_for_record(fleet: LocalFleet, row_count: int) -> None:
+    wait_until(lambda: run_sql(fleet, "SELECT COUNT(*) FROM acceptances") == [str(row_count)], interval_s=0.2)
+
+
+def declare_loss(operator: Operator) -> Any:
+    """Waits until the satellite counts as out of contact."""
+    responses = []
+
+    def is_declared() -> bool:
+        responses.append(operator.ground.send_request("POST", "/v1/fleet/nodes/source/declare-lost"))
+        assert responses[-1].status in (200, 409), responses[-1].text
+        return responses[-1].status == 200
+
+    wait_until(is_declared, interval_s=0.5)
+    return responses[-1].json
+
+
+def test_a_dead_satellites_files_are_listed_declared_lost_and_delivered_after_its_return(fleet: LocalFleet) -> None:
+    source, operator = start_chain(fleet, **HELD)
+    file_ids = set(send_product(fleet, "order", {f"scene-{index}": 100 for index in range(300)}).values())
+    wait_for_record(fleet, 300)
+    assert "is in contact" in operator.run_command("declare-lost", "source", exit_code=6).stderr
+    assert "no satellite" in operator.run_command("declare-lost", "absent", exit_code=5).stderr
+    paused_id = max(file_ids)
+    source.run_client("pause", f"{TENANT}/{paused_id}")
+    wait_until(lambda: get_progress(fleet, paused_id)["state"] == "paused")
+    source.stop(signal.SIGKILL)
+
+    listing = operator.run_json("transfers", "--node", "source")
+    assert (listing["match_count"], listing["unlisted_count"]) == (300, 0)
+    assert {row["file_id"] for row in listing["transfers"]} == file_ids
+    assert listing["satellites"][0]["complete_time"] > max(row["accepted_time"] for row in listing["transfers"])
+    assert "Complete as of 2" in operator.run_command("transfers").stdout
+    assert operator.run_json("transfers", "--limit", "7")["match_count"] == 300
+    assert len(list_states(operator, "--contains", "SCENE-29")) == 11 and not list_states(operator, "--contains", "e_2")
+    assert list_states(operator, "--state", "paused") == {paused_id: "paused"}
+
+    with collect_events(fleet) as events:
+        assert declare_loss(operator)["tenants"] == [{"tenant": TENANT, "file_count": 300, "size_bytes": 30_000}]
+        wait_until(lambda: len(select_events(events, "file.lost")) == 300 and select_events(events, "product.incomplete"))
+        assert {event["file_id"] for event in select_events(events, "file.lost")} == file_ids
+        assert {file["state"] for file in select_events(events, "product.incomplete")[0]["missing"]} == {"lost"}
+        assert list_states(operator) == {} and set(list_states(operator, "--state", "lost")) == file_ids
+        assert "lost" in operator.ground.run_client("status", "--wait", f"{TENANT}/{paused_id}", exit_code=1).stdout
+        assert operator.run_json("declare-lost", "source")["tenants"] == []
+
+        del source.settings["transmit_start"]
+        source.start()
+        wait_until(lambda: get_progress(fleet, paused_id)["state"] == "paused")
+        source.run_client("resume", f"{TENANT}/{paused_id}")
+        wait_until(lambda: select_events(events, "product.completed"))
+    assert len(select_events(events, "file.lost")) == 300
+    wait_for_record(fleet, 0)
+
+
+def test_a_revoked_satellites_files_outlast_the_loss_of_the_catalog(fleet: LocalFleet) -> None:
+    source, operator = start_chain(fleet, **HELD)
+    file_ids = set(send_product(fleet, "order", {"first": 1, "second": 2}).values())
+    wait_for_record(fleet, 2)
+    source.stop(signal.SIGKILL)
+    run_crossflow("keys", "revoke", "source", env=operator.environment)
+    wait_until(lambda: not operator.get_node("source"))
+    assert set(list_states(operator, "--node", "source")) == file_ids
+    assert "source, as of" in operator.ground.run_client("status", min(file_ids)).stdout
+
+    run_sql(fleet, "UPDATE satellite_reports SET report_time = report_time - 60000000")  # Skips a minute of silence.
+    wait_until(lambda: run_sql(fleet, "SELECT MIN(backup_stamp) FROM acceptances") == ["1"])
+    operator.ground.stop()
+    remove_catalog(fleet)
+    adopt_store(fleet)
+    assert set(list_states(operator, "--node", "source")) == file_ids
+    assert "source is silent. Its files are complete as of 2" in operator.run_command("transfers").stdout
+
+
+def test_the_files_of_a_replaced_spool_are_missing_until_they_are_declared_lost(fleet: LocalFleet) -> None:
+    source, operator = start_chain(fleet, **HELD)
+    source.send_files("--file-id", "old", "-", input="x")
+    wait_for_record(fleet, 1)
+    source.stop()
+    shutil.rmtree(fleet.directory / "source")
+    source.settings["state_directory"] = "replacement"
+    source.socket_path = fleet.directory / "replacement/api.sock"
+    source.start()
+    source.send_files("--file-id", "new", "-", input="x")
+    wait_until(lambda: list_states(operator) == {"old": "missing", "new": "queued"})
+    assert f'crossflow_tenant_missing_files{{tenant="{TENANT}"}} 1' in operator.ground.send_request("GET", "/metrics/fleet").text
+    assert re.search(rf"{TENANT} +1 +1 B", operator.run_command("declare-lost", "source").stdout)
+    assert list_states(operator) == {"new": "queued"} and get_progress(fleet, "old")["state"] == "lost"
+
+
+def test_metrics_have_each_tenants_age_and_latency_and_each_stations_bytes(fleet: LocalFleet) -> None:
+    source, operator = start_chain(fleet, rate_mbps=8)
+    source.send_files("--wait", "-", input="x" * 1_000_000)
+    source.send_files("-", input="x" * 90_000_000)
+
+    def read_metric(name: str) -> float:
+        match = re.search(rf"^crossflow_{name} (.+)", operator.ground.send_request("GET", "/metrics/fleet").text, re.M)
+        return float(match[1]) if match else 0
+
+    wait_until(lambda: read_metric(f'tenant_oldest_unsent_age_seconds{{tenant="{TENANT}"}}') > 2)
+    wait_until(lambda: read_metric(f'tenant_open_bytes{{tenant="{TENANT}"}}') == 90_000_000)
+    wait_until(lambda: read_metric('station_received_bytes_total{instance="station"}') > 2_000_000)
+    assert read_metric(f'tenant_delivery_latency_seconds{{tenant="{TENANT}",percentile="99"}}') > 0.9
+    metrics = operator.ground.send_request("GET", "/metrics/fleet").text
+    descriptions = re.findall(r"^# HELP \w+ (.+)", metrics, re.M)
+    assert len(set(descriptions)) == len(descriptions) == metrics.count("# TYPE")
+
+
+@pytest.mark.skipif(not LAST_RELEASE_BINARY.exists(), reason="run scripts/build-released.sh")
+def test_acceptances_cross_a_relay_and_a_station_of_the_last_release(fleet: LocalFleet) -> None:
+    source = fleet.add_chain(relay_count=1)
+    source.settings |= HELD
+    fleet.nodes["relay-0"].binary = fleet.nodes["station"].binary = LAST_RELEASE_BINARY
+    fleet.start_nodes()
+    for row_count in 1, 2:  # The second batch needs the confirmation of the first.
+        source.send_files("-", input="x")
+        wait_until(lambda: Operator(fleet).list_transfers()["satellites"])
+        wait_for_record(fleet, row_count)
+    assert "no satellite" in Operator(fleet).run_command("declare-lost", "relay-0", exit_code=5).stderr

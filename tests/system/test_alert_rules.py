@@ -16,6 +16,9 @@ pytestmark = pytest.mark.skipif(not PROMTOOL.exists(), reason="run scripts/insta
 @pytest.mark.parametrize(("metric", "job", "value", "expected_alert"), [
     ("crossflow_sender_undeliverable_transfers", "crossflow-fleet", 1, "CrossflowFileUndeliverable"),
     ("crossflow_sender_undeliverable_transfers", "crossflow-fleet", 0, None),
+    ("crossflow_tenant_oldest_unsent_age_seconds", "crossflow-fleet", 7 * 3600, "CrossflowFileWaitsLong"),
+    ("crossflow_tenant_oldest_unsent_age_seconds", "crossflow-fleet", 5 * 3600, None),
+    ("crossflow_tenant_missing_files", "crossflow-fleet", 1, "CrossflowFilesMissing"),
     ("up", "crossflow-fleet", 0, "CrossflowScrapeFails"),
     ("up", "crossflow-fleet", 1, None),
     ("up", "database", 0, None),

@@ -12,7 +12,8 @@ import yaml
 
 from catalog_access import read_documents, run_sql
 from fleet_operator import Operator
-from local_fleet import BINARY, REPOSITORY, TENANT, LocalFleet, find_free_port, link_nodes, run_crossflow, wait_until
+from local_fleet import (BINARY, LAST_RELEASE_BINARY, REPOSITORY, TENANT, LocalFleet, find_free_port, link_nodes,
+                         run_crossflow, wait_until)
 
 SCHEMAS = yaml.safe_load((REPOSITORY / "docs/openapi.yaml").read_text())["components"]["schemas"]
 
@@ -59,8 +60,10 @@ def test_every_ground_node_shows_the_satellites(fleet: LocalFleet) -> None:
     assert len(alert_metrics) > 10 and [metric for metric in alert_metrics if f"\n{metric}{{" not in metrics] == []
 
 
+@pytest.mark.skipif(not LAST_RELEASE_BINARY.exists(), reason="run scripts/build-released.sh")
 def test_status_finds_a_file_that_telemetry_has_no_room_for(fleet: LocalFleet) -> None:
     source = fleet.add_chain()
+    source.binary = LAST_RELEASE_BINARY  # It reports no acceptances to the catalog.
     source.settings["transmit_start"] = 4e9
     fleet.start_nodes()
     operator = Operator(fleet)

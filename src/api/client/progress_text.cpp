@@ -28,8 +28,8 @@ std::string make_progress_target(const std::string& tenant, const std::string& i
 }
 
 Result<std::string> format_progress(const Json& progress) try {
-  std::string heading = fmt::format("{}/{}: {}", progress.value("tenant", ""), progress.value("id", ""),
-                                    progress.value("state", ""));
+  std::string heading =
+      fmt::format("{}/{}: {}", progress.value("tenant", ""), progress.value("id", ""), progress.value("state", ""));
   if (progress.at("kind") == "product") {
     heading += fmt::format(", {} of {} files released, {} of {} sent", progress.at("released_count").dump(),
                            progress.at("file_count").dump(), format_sent_part(progress),

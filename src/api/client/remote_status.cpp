@@ -21,7 +21,9 @@ constexpr Duration kProgressInterval = 1s;
 /// A state of a later version counts as open.
 TransferStatus get_status(const Json& transfer) {
   if (transfer.value("state", "") == "lost")
-    return {.key = {transfer.at("tenant"), transfer.at("file_id")}, .state = TransferState::Failed, .failure_reason = "it is declared lost"};
+    return {.key = {transfer.at("tenant"), transfer.at("file_id")},
+            .state = TransferState::Failed,
+            .failure_reason = "it is declared lost"};
   return {.key = {transfer.at("tenant"), transfer.at("file_id")},
           .state = parse_transfer_state(transfer.value("state", "")).value_or(TransferState::Queued),
           .failure_reason = transfer.at("failure_reason").is_null() ? "" : transfer.value("failure_reason", "")};
@@ -80,7 +82,8 @@ Result<> print_transfer(HttpClient& client, const ClientOptions& client_options,
   // The ID may be a product's, and a tenant may not ask the satellites.
   if (!matches && !key.tenant.empty() && matches.error().code != ErrorCode::Unavailable) {
     Result<> result = print_progress(client, key, client_options.prints_json, wait_deadline, output);
-    if (result || result.error().code != ErrorCode::NotFound || matches.error().code != ErrorCode::NotFound) return result;
+    if (result || result.error().code != ErrorCode::NotFound || matches.error().code != ErrorCode::NotFound)
+      return result;
   }
   ASSIGN_OR_RETURN(Json transfers, std::move(matches));
   const auto is_open = [](const Json& transfer) { return !is_final(get_status(transfer).state); };

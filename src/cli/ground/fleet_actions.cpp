@@ -46,8 +46,8 @@ Result<> print_query(const FleetActionOptions& options, const std::string& targe
                         format_response);
 }
 
-/// Lists the transfers that `filter` selects. If it has a text and telemetry omits files, this also asks the
-/// satellites.
+/// Lists the transfers that `filter` selects. If it has a text, and the list omits files or is empty, this also
+/// asks the satellites.
 Result<Json> list_transfers(const FleetActionOptions& filter) {
   HttpClient client(filter.fleet.socket_path, kQueryTimeout);
   const auto send_query = [&](const char* path, const std::string& state) {
@@ -59,7 +59,8 @@ Result<Json> list_transfers(const FleetActionOptions& filter) {
     return client.send_get(target).and_then(parse_json_object);
   };
   ASSIGN_OR_RETURN(Json listing, send_query("/v1/fleet/transfers", filter.state));
-  if (filter.contained_text.empty() || listing.at("unlisted_count") == 0) return listing;
+  if (filter.contained_text.empty() || (listing.at("unlisted_count") == 0 && listing.at("match_count") != 0))
+    return listing;
   // A ground node of version 0.2.0 cannot search, and unlisted_count shows that the listing is incomplete.
   const Json answers = send_query("/v1/fleet/search", "").value_or(Json::object());
   Json& transfers = listing.at("transfers");
@@ -264,6 +265,12 @@ Result<> show_fleet_tenants(const FleetActionOptions& options) {
 Result<> show_fleet_transfers(const FleetActionOptions& options) {
   const auto encode_line = [](const Json& listing) { return dump_json(listing) + '\n'; };
   return print_response(options, list_transfers(options).map(encode_line), format_fleet_transfers);
+}
+
+Result<> declare_satellite_lost(const FleetActionOptions& options) {
+  const std::string target = fmt::format("/v1/fleet/nodes/{}/declare-lost", encode_url_component(options.node));
+  return print_response(options, HttpClient(options.fleet.socket_path, kQueryTimeout).send_post(target),
+                        format_lost_files);
 }
 
 Result<> show_commands(const FleetActionOptions& options) {

@@ -43,6 +43,7 @@ struct FleetActionOptions {
 Result<> show_fleet_status(const FleetActionOptions& options);
 Result<> show_fleet_tenants(const FleetActionOptions& options);
 Result<> show_fleet_transfers(const FleetActionOptions& options);
+Result<> declare_satellite_lost(const FleetActionOptions& options);
 Result<> show_commands(const FleetActionOptions& options);
 Result<> show_command_result(const FleetActionOptions& options);
 Result<> withdraw_command(const FleetActionOptions& options);

@@ -80,11 +80,13 @@ void add_queries(const FleetCommandTable& table) {
   table.add_query("status", "Show every node, or one in detail", show_fleet_status)
       .add_option("node", options.node, "The node's name");
   table.add_query("tenants", "Show each tenant's backlog and rate in the whole fleet", show_fleet_tenants);
-  CLI::App& transfers = table.add_query("transfers", "List the satellites' current transfers", show_fleet_transfers);
+  CLI::App& transfers = table.add_query("transfers", "List the files that satellites hold", show_fleet_transfers);
   transfers.add_option("-t,--tenant", options.tenant, "Only this tenant");
-  transfers.add_option("--state", options.state, "Only this state");
+  transfers.add_option("--state", options.state, "Only this state, which can be one of ended files, such as lost");
   transfers.add_option("--contains", options.contained_text,
                        "Only file IDs, names and product IDs that contain this text");
+  table.add_node_argument(table.add_query("declare-lost", "Tell the tenants that a silent satellite's files are lost",
+                                          declare_satellite_lost));
   CLI::App& commands =
       table.add_query("commands", "List the commands of all ground nodes, newest first", show_commands);
   for (CLI::App* list : {&transfers, &commands}) {

@@ -6,6 +6,7 @@
 #include <cmath>
 #include <map>
 #include <nlohmann/json.hpp>
+#include <set>
 #include <span>
 #include <sstream>
 
@@ -105,6 +106,34 @@ std::string format_counts(const Json& rollout) {
   return fmt::to_string(fmt::join(parts, ", "));
 }
 
+/// Gives one time for the satellites in contact, and one for each silent satellite that the list concerns.
+std::string format_coverage(const Json& response) {
+  if (const Json error = response.value("catalog_error", Json()); error.is_string())
+    return mask_control_characters("WARNING only telemetry is listed: " + error.get<std::string>()) + '\n';
+  std::set<std::string> listed_nodes;
+  for (const Json& transfer : response.at("transfers")) listed_nodes.insert(transfer.at("node"));
+  const Json satellites = response.value("satellites", Json::array());
+  std::string text;
+  std::set<std::string> times;
+  std::size_t silent_count = 0;
+  for (const Json& satellite : satellites) {
+    const std::string name = get_cell(satellite, "node");
+    if (satellite.at("complete_time").is_null()) {
+      text += fmt::format("{} has not yet reported all of its files.\n", name);
+    } else if (!satellite.at("is_silent")) {
+      times.insert(satellite.at("complete_time"));
+    } else if (listed_nodes.contains(name) || satellites.size() == 1) {
+      text +=
+          fmt::format("{} is silent. Its files are complete as of {}.\n", name, get_cell(satellite, "complete_time"));
+    } else {
+      ++silent_count;
+    }
+  }
+  if (silent_count > 0)
+    text += fmt::format("{} silent satellites had no such file when they last reported.\n", silent_count);
+  return times.empty() ? text : fmt::format("Complete as of {}.\n{}", *times.begin(), text);
+}
+
 std::string format_links(const Json& links) {
   TextRows rows{{"PORT", "PEER", "STATE", "CAPACITY", "SENDING", "LOSS", "ROUND_TRIP"}};
   for (const Json& link : links) {
@@ -168,11 +197,21 @@ std::string format_fleet_transfers(const Json& response) {
     text += fmt::format("{} transfers match; raise --limit to list all.\n", get_cell(response, "match_count"));
   if (response.at("unlisted_count") != 0) {
     text += fmt::format(
-        "Telemetry has no room for {} open transfers of all tenants and states, so up to that many more "
-        "match; 'crossflow status FILE_ID' finds each.\n",
+        "The catalog lacks, and telemetry has no room for, {} open transfers of all tenants and states, so up to that "
+        "many more match; 'crossflow status FILE_ID' finds each.\n",
         get_cell(response, "unlisted_count"));
   }
-  return text;
+  return text + format_coverage(response);
+}
+
+std::string format_lost_files(const Json& response) {
+  TextRows rows{{"TENANT", "LOST_FILES", "SIZE"}};
+  for (const Json& tenant : response.at("tenants"))
+    rows.push_back({get_cell(tenant, "tenant"), get_cell(tenant, "file_count"), format_bytes(tenant.at("size_bytes"))});
+  if (response.at("complete_time").is_null())
+    return format_text_table(rows) + "It had not reported all of its files.\n";
+  return format_text_table(rows) + fmt::format("A file that {} accepted after {} may be unknown.\n",
+                                               get_cell(response, "node"), get_cell(response, "complete_time"));
 }
 
 std::string format_commands(const Json& response) {

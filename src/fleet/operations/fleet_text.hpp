@@ -10,6 +10,7 @@ std::string format_fleet_nodes(const nlohmann::ordered_json& response);
 std::string format_fleet_node(const nlohmann::ordered_json& node);
 std::string format_fleet_tenants(const nlohmann::ordered_json& response);
 std::string format_fleet_transfers(const nlohmann::ordered_json& response);
+std::string format_lost_files(const nlohmann::ordered_json& response);
 std::string format_commands(const nlohmann::ordered_json& response);
 std::string format_rollouts(const nlohmann::ordered_json& response);
 /// Returns one line with the state and the counts.

@@ -319,7 +319,8 @@ std::string encode_fleet_tenants(const FleetSnapshot& snapshot) {
   });
 }
 
-std::string encode_fleet_transfers(const FleetSnapshot& snapshot, const FleetTransferFilter& filter) {
+std::string encode_fleet_transfers(const FleetSnapshot& snapshot, const FleetTransferFilter& filter,
+                                   const TransferCoverage& coverage) {
   return encode_object([&](JsonWriter& json) {
     std::size_t match_count = 0;
     std::uint64_t unlisted_count = 0;
@@ -335,8 +336,14 @@ std::string encode_fleet_transfers(const FleetSnapshot& snapshot, const FleetTra
         }
       }
     });
-    json.add_number("match_count", match_count);
+    json.add_number("match_count", std::max(match_count, coverage.min_match_count));
     json.add_number("unlisted_count", unlisted_count);
+    json.add_objects("satellites", coverage.satellites, [&](const TransferCoverage::Satellite& satellite) {
+      json.add_text("node", satellite.name);
+      json.add_text_or_null("complete_time", satellite.complete_time ? format_timestamp(*satellite.complete_time) : "");
+      json.add_bool("is_silent", satellite.is_silent);
+    });
+    json.add_text_or_null("catalog_error", coverage.catalog_error);
   });
 }
 

@@ -13,12 +13,25 @@ struct FleetTransferFilter {
   std::size_t max_count = SIZE_MAX;
 };
 
+/// How complete a list of transfers is.
+struct TransferCoverage {
+  struct Satellite {
+    std::string name;
+    std::optional<WallTime> complete_time;  ///< The catalog has each file that it had accepted by then.
+    bool is_silent = false;
+  };
+  std::vector<Satellite> satellites;
+  std::size_t min_match_count = 0;  ///< If the snapshot omits matches.
+  std::string catalog_error;
+};
+
 /// Includes each node's links, tenants and errors if `has_details`.
 std::string encode_fleet_nodes(const FleetSnapshot& snapshot, bool has_details);
 Result<std::string> encode_fleet_node(const FleetSnapshot& snapshot, std::string_view name);
 std::string encode_fleet_links(const FleetSnapshot& snapshot);
 std::string encode_fleet_tenants(const FleetSnapshot& snapshot);
-std::string encode_fleet_transfers(const FleetSnapshot& snapshot, const FleetTransferFilter& filter);
+std::string encode_fleet_transfers(const FleetSnapshot& snapshot, const FleetTransferFilter& filter,
+                                   const TransferCoverage& coverage = {});
 std::string encode_command(const CommandRecord& record);
 std::string encode_commands(std::span<const CommandRecord> records);
 /// Includes its commands.

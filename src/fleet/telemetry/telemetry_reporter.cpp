@@ -141,6 +141,9 @@ void TelemetryReporter::add_links(const NodeReport& report, telemetry::Summary& 
     link.set_lost_packets(counters.lost_packets);
     link.set_handshakes_failed(counters.handshakes_failed);
     link.set_mtu_mismatches(counters.mtu_mismatches);
+    if (report.identity.role == Role::Station)
+      summary.set_downlink_bytes(summary.downlink_bytes() +
+                                 (counters.received_data_packets > 0 ? counters.received_bytes : 0));
     if (!status.peer) continue;
     link.set_peer_id(status.peer->id);
     link.set_is_usable(status.is_usable);

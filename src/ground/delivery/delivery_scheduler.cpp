@@ -132,8 +132,10 @@ Statement DeliveryScheduler::make_query(const Lane& lane, WallTime wall_time) co
   switch (lane.kind) {
     case LaneKind::Ending:
       return make_statement(
-          "SELECT end_time, file_id FROM acceptances WHERE tenant = $1 AND is_event_due = 1 AND (end_time, file_id) > ($2, $3)"
-          " AND end_time >= (SELECT start_time FROM delivery_tenants WHERE tenant = $1) ORDER BY end_time, file_id LIMIT $5",
+          "SELECT end_time, file_id FROM acceptances WHERE tenant = $1 AND is_event_due = 1 AND (end_time, file_id) > "
+          "($2, $3)"
+          " AND end_time >= (SELECT start_time FROM delivery_tenants WHERE tenant = $1) ORDER BY end_time, file_id "
+          "LIMIT $5",
           0s);
     case LaneKind::ProductTimeout:
       return make_statement(

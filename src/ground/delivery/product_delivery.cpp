@@ -14,15 +14,16 @@ constexpr std::size_t kMaxMissingFileCount = 1000;
 
 /// Returns the members that are not released, and those that wait for their delivery. A member whose name is in `names`
 /// has been replaced.
-Result<nlohmann::json> list_missing_files(const CatalogReader& reader, const std::string& tenant, const std::string& product,
-                                          const std::map<std::string, std::string>& names) {
+Result<nlohmann::json> list_missing_files(const CatalogReader& reader, const std::string& tenant,
+                                          const std::string& product, const std::map<std::string, std::string>& names) {
   ASSIGN_OR_RETURN(
       const auto rows,
-      reader.read_rows({"SELECT file_id, name, state FROM acceptances WHERE tenant = $1 AND product = $2 AND product <> ''"
-                        " UNION ALL SELECT file_id, (SELECT name FROM releases JOIN files USING (file_number)"
-                        " WHERE releases.tenant = $1 AND sequence = deliveries.sequence), 'released' FROM deliveries"
-                        " WHERE tenant = $1 AND product = $2 AND product <> '' AND location IS NULL ORDER BY 1",
-                        {tenant, product}}));
+      reader.read_rows(
+          {"SELECT file_id, name, state FROM acceptances WHERE tenant = $1 AND product = $2 AND product <> ''"
+           " UNION ALL SELECT file_id, (SELECT name FROM releases JOIN files USING (file_number)"
+           " WHERE releases.tenant = $1 AND sequence = deliveries.sequence), 'released' FROM deliveries"
+           " WHERE tenant = $1 AND product = $2 AND product <> '' AND location IS NULL ORDER BY 1",
+           {tenant, product}}));
   std::set<std::string> delivered_names;
   for (const auto& [file_id, name] : names) delivered_names.insert(name);
   nlohmann::json files = nlohmann::json::array();

@@ -19,8 +19,10 @@ std::vector<std::optional<WallTime>> estimate_arrivals(const AcceptanceList& bac
     const acceptances::Progress::Flow* flow = report->second.find_flow(row.key.tenant);
     if (flow == nullptr || flow->tenant_share() == 0) continue;
     const std::uint64_t unsent_bytes = row.size - std::min(row.size, report->second.get_sent_bytes(row.key));
-    files.push_back({{-static_cast<int>(row.priority), row.deadline.value_or(WallTime::max()), unsent_bytes, row.accept_time},
-                     index, Rate::from_bytes_per_second(static_cast<double>(flow->tenant_share()))});
+    files.push_back(
+        {{-static_cast<int>(row.priority), row.deadline.value_or(WallTime::max()), unsent_bytes, row.accept_time},
+         index,
+         Rate::from_bytes_per_second(static_cast<double>(flow->tenant_share()))});
   }
   std::ranges::sort(files, {}, &QueuedFile::send_order);
   std::vector<std::optional<WallTime>> times(backlog.rows.size());

@@ -81,7 +81,8 @@ Result<Members> read_product(const CatalogReader& catalog, const FileKey& key) {
 
 Result<Members> read_file(const CatalogReader& catalog, const FileKey& key) {
   Members members;
-  RETURN_IF_ERROR(add_acceptances(catalog, {.tenant = key.tenant, .file_id = key.file_id, .includes_ended = true}, members));
+  RETURN_IF_ERROR(
+      add_acceptances(catalog, {.tenant = key.tenant, .file_id = key.file_id, .includes_ended = true}, members));
   const Result<ListedRelease> release = find_release(catalog, key);
   if (release) {
     add_release(*release, members);

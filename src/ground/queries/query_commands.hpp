@@ -11,7 +11,8 @@ Result<> run_list_command(const CatalogAddress& address, const ReleaseOptions& o
 Result<> run_verify_command(const CatalogAddress& address, const ReleaseOptions& options);
 Result<> run_status_command(const CatalogAddress& address, const ReleaseOptions& options);
 Result<> run_usage_command(const CatalogAddress& address, const ReleaseOptions& options);
-/// Serves the release routes and the tenants' page on TCP, to each tenant that has a file TENANT.token in `options.token_directory`.
+/// Serves the release routes and the tenants' page on TCP, to each tenant that has a file TENANT.token in
+/// `options.token_directory`.
 Result<> run_serve_command(const CatalogAddress& address, const ReleaseOptions& options);
 
 }  // namespace crossflow

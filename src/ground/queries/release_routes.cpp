@@ -80,7 +80,8 @@ Result<HttpResponse> get_progress(const std::shared_ptr<OpenCatalog>& catalog, c
   ASSIGN_OR_RETURN(const std::string tenant, get_required_parameter(request, "tenant"));
   RETURN_IF_ERROR(request.caller.authorize_tenant(tenant));
   ASSIGN_OR_RETURN(const CatalogReader reader, catalog->start_query());
-  ASSIGN_OR_RETURN(std::string body, query_progress(reader, {tenant, request.path_arguments[0]}, WallTime::clock::now()));
+  ASSIGN_OR_RETURN(std::string body,
+                   query_progress(reader, {tenant, request.path_arguments[0]}, WallTime::clock::now()));
   return HttpResponse{.body = std::move(body)};
 }
 

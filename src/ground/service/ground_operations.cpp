@@ -26,6 +26,7 @@
 #include "ground/service/policy_publisher.hpp"
 #include "ground/service/store_caller.hpp"
 #include "ground/service/telemetry_backup.hpp"
+#include "ground/service/transfer_inventory.hpp"
 #include "node/ground/store_supervisor.hpp"
 
 namespace crossflow {
@@ -147,7 +148,11 @@ struct GroundOperations::State {
 
   Result<HttpResponse> get_metrics(const HttpRequest& /*request*/) {
     ASSIGN_OR_RETURN(const FleetSnapshot snapshot, get_snapshot());
-    return HttpResponse{.body = format_fleet_metrics(snapshot), .content_type = kMetricsContentType};
+    // The telemetry reports a catalog that is down.
+    const Result<std::string> tenant_metrics = query_catalog(
+        [](const CatalogReader& reader) { return format_tenant_metrics(reader, WallTime::clock::now()); });
+    return HttpResponse{.body = format_fleet_metrics(snapshot) + tenant_metrics.value_or(""),
+                        .content_type = kMetricsContentType};
   }
 
   Result<HttpResponse> list_nodes(const HttpRequest& request) {
@@ -194,14 +199,50 @@ struct GroundOperations::State {
     FleetTransferFilter filter{.node = request.find_parameter("node"),
                                .tenant = request.find_parameter("tenant"),
                                .text = request.find_parameter("contains").value_or("")};
-    if (const std::optional<std::string> text = request.find_parameter("state")) {
-      ASSIGN_OR_RETURN(const TransferState state, parse_transfer_state(*text));
+    AcceptanceFilter row_filter{.satellite = filter.node, .tenant = filter.tenant, .text = filter.text};
+    filter.state = request.find_parameter("state");
+    if (filter.state && filter.state != "lost" && filter.state != "missing") {
+      ASSIGN_OR_RETURN(const TransferState state, parse_transfer_state(*filter.state));
       filter.state = to_string(state);
+      row_filter.includes_ended = is_cancelled(state);
     }
+    row_filter.includes_ended |= filter.state == "lost";
+    row_filter.state = filter.state == "sending" ? "queued" : filter.state;
     ASSIGN_OR_RETURN(filter.max_count, get_number_parameter(request, "limit", kMaxPageSize, kMaxListSize));
+    // Few queued files are being sent, and only their satellites' reports tell which.
+    row_filter.max_count = filter.state == "sending" ? kMaxListSize : filter.max_count;
+    const Result<AcceptanceList> list = read_acceptances(row_filter);
+    ASSIGN_OR_RETURN(FleetSnapshot snapshot, get_snapshot());
+    if (filter.node && !(list && list->reports.contains(*filter.node)))
+      RETURN_IF_ERROR(encode_fleet_node(snapshot, *filter.node));
+    if (!list)
+      return make_json_response(encode_fleet_transfers(snapshot, filter, {.catalog_error = list.error().message}));
+    TransferCoverage coverage = merge_acceptances(*list, filter.node, WallTime::clock::now(), snapshot);
+    if (filter.state == "sending") coverage.min_match_count = 0;
+    return make_json_response(encode_fleet_transfers(snapshot, filter, coverage));
+  }
+
+  /// `query` must own what it uses.
+  template <typename Query>
+  std::invoke_result_t<Query, const CatalogReader&> query_catalog(Query query) {
+    return store_caller.run_call(
+        [catalog = ground_records.get_catalog(), query] { return catalog->start_query().and_then(query); });
+  }
+  Result<AcceptanceList> read_acceptances(const AcceptanceFilter& filter) {
+    return query_catalog([filter](const CatalogReader& reader) { return list_acceptances(reader, filter); });
+  }
+
+  Result<HttpResponse> declare_loss(const HttpRequest& request) {
     ASSIGN_OR_RETURN(const FleetSnapshot snapshot, get_snapshot());
-    if (filter.node) RETURN_IF_ERROR(encode_fleet_node(snapshot, *filter.node));
-    return make_json_response(encode_fleet_transfers(snapshot, filter));
+    const std::string name = request.path_arguments[0];
+    const auto node = std::ranges::find(snapshot.nodes, name, &NodeTelemetry::name);
+    const bool is_heard = node != snapshot.nodes.end() && snapshot.time <= node->stale_time;
+    ASSIGN_OR_RETURN(std::string response,
+                     query_catalog([=, database = stores.get_database()](const CatalogReader& reader) {
+                       return declare_satellite_loss(reader, *database, name, is_heard, WallTime::clock::now());
+                     }));
+    std::ignore = back_up_documents();
+    return make_json_response(std::move(response));
   }
 
   Result<HttpResponse> search_transfers(const HttpRequest& request) {
@@ -240,6 +281,10 @@ struct GroundOperations::State {
       if (decided) decided = find_decided_files(key);
       if (decided && !decided->empty()) merge_ledger_records(*decided, matches);
       if (decided && !decided->empty()) break;
+      if (!decided || timeout != kSearchTimeout) continue;
+      const auto tenant = key.tenant.empty() ? std::nullopt : std::optional(key.tenant);
+      const auto list = read_acceptances({.tenant = tenant, .file_id = key.file_id, .includes_ended = true});
+      if (list && !list->rows.empty()) merge_acceptances(*list, std::nullopt, WallTime::clock::now(), matches);
     }
     if (matches.nodes.empty()) RETURN_IF_ERROR(decided);
     return make_json_response(encode_fleet_transfers(matches, {}));
@@ -392,6 +437,7 @@ void GroundOperations::add_routes(HttpRouter& router) {
   };
   add_route("GET", "/v1/fleet/nodes", {"details"}, &State::list_nodes);
   add_route("GET", "/v1/fleet/nodes/{name}", {}, &State::get_node);
+  add_route("POST", "/v1/fleet/nodes/{name}/declare-lost", {}, &State::declare_loss);
   add_route("GET", "/v1/fleet/links", {}, &State::list_links);
   add_route("GET", "/v1/fleet/tenants", {}, &State::list_tenants);
   add_route("GET", "/v1/fleet/usage", {"since", "until"}, &State::get_usage);

@@ -30,6 +30,15 @@ function describeUnreachedSatellites(node) {
   return ` Out of contact, so their files may be missing: ${names.join(', ')}${omittedCount > 0 ? ` and ${omittedCount} more` : ''}.`;
 }
 
+function describeCoverage({ satellites = [], catalog_error: error }) {
+  if (error) return `Only telemetry is listed: ${error}.`;
+  const current = satellites.filter((satellite) => !satellite.is_silent || satellites.length === 1);
+  const times = current.map((satellite) => satellite.complete_time);
+  if (times.length === 0 || times.includes(null)) return '';
+  const exception = current.length < satellites.length ? ', or of the last report of a silent satellite' : '';
+  return `Complete as of ${formatTimestamp(times.sort()[0])}${exception}.`;
+}
+
 // Returns { transfers, note }. An exact ID also finds a file that has left its spool.
 async function askSatellites(text, tenant, node, searchesParts) {
   // Status 400 means that the text is no valid file ID.
@@ -57,7 +66,7 @@ async function findMatches({ node, answers }, text, tenant) {
   const listing = await callApi('v1/fleet/transfers', { contains: text, tenant, node, limit: MAX_LISTED_TRANSFERS });
   if (!text) {
     const note = `Telemetry omits ${formatQuantity(listing.unlisted_count, 'open files')}. A search finds them.`;
-    return { ...listing, note: listing.unlisted_count > 0 && note };
+    return { ...listing, note: listing.unlisted_count > 0 ? note : describeCoverage(listing) };
   }
   if (listing.match_count >= MAX_LISTED_TRANSFERS)
     return { ...listing, note: 'More files match, so narrow the search.' };
