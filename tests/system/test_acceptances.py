@@ -70,6 +70,8 @@ def serve_tenants(fleet: LocalFleet) -> Iterator[str]:
     """Yields the URL."""
     (fleet.directory / f"{TENANT}.token").write_text(TOKEN)
     (fleet.directory / "other.token").write_text(OTHER_TOKEN)
+    for path in fleet.directory.glob("*.token"):
+        path.chmod(0o600)
     with run_release_command(fleet, "serve", "--tokens", fleet.directory, "--listen", "127.0.0.1:0") as process:
         assert process.stdout
         yield process.stdout.readline().split()[-1]

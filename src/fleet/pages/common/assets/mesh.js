@@ -210,7 +210,7 @@ function findPointedNode({ offsetX, offsetY }) {
     .sort((first, second) => getDistance(first) - getDistance(second))[0];
 }
 
-getElement('mesh').addEventListener('pointermove', (event) => {
+getElement('mesh')?.addEventListener('pointermove', (event) => {
   const node = findPointedNode(event);
   event.target.title = node ? [node.name, node.fault].filter(Boolean).join(': ') : '';
 });
