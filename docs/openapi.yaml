@@ -534,14 +534,36 @@ paths:
           description: The release.
           content: { application/json: { schema: { $ref: "#/components/schemas/Release" } } }
         default: { $ref: "#/components/responses/Error" }
+  /v1/progress/{id}:
+    get:
+      operationId: getProgress
+      summary: Get the state, progress and estimated arrival of a product, or else of a file. A tenant may ask for its own.
+      parameters:
+        - { name: id, in: path, required: true, schema: { type: string } }
+        - { name: tenant, in: query, required: true, schema: { type: string } }
+      responses:
+        "200": { description: The progress., content: { application/json: { schema: { $ref: "#/components/schemas/Progress" } } } }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/fleet/nodes/{name}/declare-lost:
+    post:
+      operationId: declareLost
+      summary: Declare a silent satellite's open files lost, or the missing files of one in contact (status 409 if it has none).
+      parameters:
+        - { name: name, in: path, required: true, schema: { type: string } }
+      responses:
+        "200": { description: "`tenants` has each `tenant`, `file_count` and `size_bytes`. A file accepted after `complete_time` may be unknown." }
+        default: { $ref: "#/components/responses/Error" }
   /v1/fleet/transfers:
     get:
       operationId: listFleetTransfers
-      summary: On a ground node, list the transfers in the satellites' latest telemetry.
+      summary: On a ground node, list the open files in the catalog, and the transfers in the latest telemetry.
       parameters:
         - { name: node, in: query, schema: { type: string } }
         - { name: tenant, in: query, schema: { type: string } }
-        - { name: state, in: query, schema: { $ref: "#/components/schemas/State" } }
+        - name: state
+          in: query
+          description: The states cancelled, evicted, expired and lost list the files that have ever ended so.
+          schema: { $ref: "#/components/schemas/FleetState" }
         - { name: contains, in: query, description: "A part of the file ID, name or product.", schema: { type: string } }
         - &fleet_limit { name: limit, in: query, schema: { type: integer, minimum: 0, maximum: 100000, default: 1000 } }
       responses: &fleet_transfer_responses
@@ -554,7 +576,16 @@ paths:
                 properties:
                   transfers: { type: array, items: { $ref: "#/components/schemas/FleetTransfer" } }
                   match_count: { type: integer, description: Includes those beyond `limit`. }
-                  unlisted_count: { type: integer, description: "Open transfers for which telemetry had no room. They can be of any tenant and state. The filter `tenant` only omits satellites that report no file of that tenant." }
+                  unlisted_count: { type: integer, description: "Open transfers that neither the catalog nor telemetry has. They can be of any tenant and state. The filter `tenant` only omits satellites that report no file of that tenant." }
+                  satellites:
+                    type: array
+                    items:
+                      type: object
+                      properties:
+                        node: { type: string }
+                        complete_time: { type: [string, "null"], format: date-time, description: The catalog has each file that it had accepted by then. }
+                        is_silent: { type: boolean }
+                  catalog_error: { type: [string, "null"], description: "If set, only telemetry is listed." }
         default: { $ref: "#/components/responses/Error" }
   /v1/fleet/transfers/{file_id}:
     parameters:
@@ -790,6 +821,38 @@ components:
         sent_bytes_per_second: { type: integer }
         satellite_count: { type: integer, description: This and the following are only in the fleet's totals. }
         oldest_open_time: { type: [string, "null"], description: When the oldest listed file that is still on board was accepted. }
+    FleetState:
+      description: A file is missing if its satellite's spool no longer has it, and lost once an operator has declared that.
+      anyOf: [{ $ref: "#/components/schemas/State" }, { enum: [missing, lost] }]
+    Progress:
+      type: object
+      properties:
+        tenant: { type: string }
+        id: { type: string }
+        kind: { enum: [file, product] }
+        state: { type: string, description: "The file's, or for a product: open, completed or incomplete." }
+        file_count: { type: integer }
+        released_count: { type: integer }
+        size_bytes: { type: integer, description: Of the files that are known. }
+        sent_bytes: { type: integer }
+        estimated_time: { type: [string, "null"], format: date-time, description: "Of the last release. Null for a file that is not queued or sending, or whose satellite is silent or has no share." }
+        files:
+          type: array
+          description: Up to 1000, the released ones last.
+          items:
+            type: object
+            properties:
+              file_id: { type: string }
+              name: { type: string }
+              satellite: { type: string }
+              state: { enum: [queued, sending, paused, cancelling, conflict, failed, missing, released, cancelled, evicted, expired, lost] }
+              size_bytes: { type: integer }
+              sent_bytes: { type: integer }
+              accepted_time: { type: [string, "null"], format: date-time }
+              deadline: { type: [string, "null"], format: date-time }
+              finished_time: { type: [string, "null"], format: date-time }
+              report_time: { type: [string, "null"], format: date-time, description: "As of when the state and sent_bytes of an open file hold." }
+              estimated_time: { type: [string, "null"], format: date-time }
     FleetTransfer:
       type: object
       description: The fields after the first two are those of Transfer.
@@ -801,7 +864,7 @@ components:
         file_id: { type: string }
         name: { type: string }
         priority: { $ref: "#/components/schemas/Priority" }
-        state: { $ref: "#/components/schemas/State" }
+        state: { $ref: "#/components/schemas/FleetState" }
         wait_reason: { type: [string, "null"] }
         size_bytes: { type: integer }
         sent_bytes: { type: integer }
