@@ -133,7 +133,7 @@ def test_a_tenant_follows_a_product_and_sees_no_other_tenants(fleet: LocalFleet)
             assert "no satellite has reported" in run_status("other", "other", order_id, exit_code=5).stderr
             headers = {"Authorization": f"Bearer {OTHER_TOKEN}"}
             assert get_http_status(f"{url}v1/progress/{order_id}?tenant={TENANT}", headers=headers) == 401
-        assert "file ID" in run_status(TENANT, TENANT, "a b", exit_code=2).stderr
+        assert "file ID" in run_status(TENANT, TENANT, "a/b", exit_code=2).stderr
     assert "needs --tenant" in run_crossflow("releases", "status", "--store", fleet.store_directory, "order",
                                              exit_code=2).stderr
 
