@@ -334,6 +334,7 @@ paths:
             - node, node_id, neighbor_count: the node, and the number of its sessions.
             - time_ms: the node's Unix time in milliseconds.
             - policy_hash: covers the published settings and revocations.
+            - ca_step, ca_id: as in FleetNode, but ca_id is never null.
             - tenants: the terms in effect, with tenant, domain, weight, min_rate_mbps and spool_quota_bytes.
             - settings: tenant, domain, field, value (null if withdrawn), version, signer and is_overridden.
             - revoked: id and name.
@@ -359,7 +360,7 @@ paths:
   /v1/fleet/policy-log:
     post:
       operationId: logPolicyDocuments
-      summary: On a ground node, order signed settings and revocations through the catalog, and publish them, all or none.
+      summary: On a ground node, order signed settings, revocations and changes of the CA through the catalog, and publish them, all or none.
       requestBody: { description: A DocumentList of at most 8 MiB., content: { application/x-protobuf: {} } }
       responses:
         "200":
@@ -791,6 +792,8 @@ components:
         policy_version: { type: integer }
         plan_version: { type: integer }
         revocation_count: { type: integer }
+        ca_step: { enum: [unsupported, original, staged, switched, retired, unknown], description: "The last step of `keys rotate-ca` that the node has." }
+        ca_id: { type: [string, "null"], description: "The newest CA, unless that is the first." }
         encryption: { enum: [unsupported, "off", installation, daily, reserve, unknown], description: "The key for which a satellite encrypts. Another node is daily once it has the ground's keys." }
         journal_id: { type: [string, "null"], description: In hexadecimal. Each command for the satellite names it. }
         faults:

@@ -17,6 +17,7 @@ Before [One ledger](one-ledger.md), the ledger consisted of files in the stores.
 - [Link security](link-security.md)
 - [Encryption from the satellite to the ground](end-to-end-encryption.md)
 - [Review of the keys and the stream cipher](key-review.md)
+- [Replacing the CA over the mesh](authority-replacement.md)
 - [Capacity estimation and pacing](capacity-estimation.md)
 - [Congestion control on shared bottlenecks](congestion-control.md)
 - [Long fades and MTU black holes](long-fades.md)

@@ -392,8 +392,7 @@ Result<> rotate_remote_key(const FleetActionOptions& options) {
   command.mutable_install_certificate()->set_certificate(certificate);
   command.mutable_install_certificate()->set_rollback_timeout_s(options.rollback_seconds);
   RETURN_IF_ERROR(run_verified_command(client, options.node, command, deadline));
-  fmt::print("{} uses a new key with ID {}\n", options.node, subject.identity.id);
-  return publish_revocations(options.fleet, old_subjects);
+  return publish_revocations(options.fleet, old_subjects, subject.identity);
 }
 
 }  // namespace crossflow

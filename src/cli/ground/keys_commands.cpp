@@ -62,6 +62,10 @@ Result<> list_keys(const KeysOptions& options) {
 
 Result<> revoke_keys(const KeysOptions& options) { return publish_revocations(options.fleet, options.names); }
 
+Result<> rotate_authority(const KeysOptions& options) {
+  return replace_authority(options.fleet, options.step, options.is_forced);
+}
+
 }  // namespace
 
 void add_keys_commands(CLI::App& app, int& exit_code) {
@@ -82,6 +86,12 @@ void add_keys_commands(CLI::App& app, int& exit_code) {
   CLI::App* const revoke = add_command("revoke", "Permanently exclude certificates from the fleet", revoke_keys);
   revoke->add_option("name", options->names, "Names, or id:ID, of the nodes or operators")->required();
   add_showing_options(*revoke, options->fleet);
+  CLI::App* const rotate = add_command("rotate-ca", "Replace the CA on every node, in three steps", rotate_authority);
+  rotate->add_option("step", options->step, "stage a new CA, switch to it, or retire the old one")
+      ->required()
+      ->check(CLI::IsMember({"stage", "switch", "retire"}));
+  rotate->add_flag("--force", options->is_forced, "Continue although this may cut nodes off");
+  add_showing_options(*rotate, options->fleet);
 }
 
 }  // namespace crossflow

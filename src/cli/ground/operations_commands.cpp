@@ -154,6 +154,7 @@ void add_node_changes(const FleetCommandTable& table) {
   CLI::App& rotate =
       table.add_command("rotate-key", "Give a satellite a new key, and revoke its old one", rotate_remote_key);
   add_publishing_options(rotate, options.fleet);
+  add_json_option(rotate, options.fleet);
   table.add_node_argument(rotate);
   table.add_timeout_option(rotate);
   table.add_rollback_option(rotate);

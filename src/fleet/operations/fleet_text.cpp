@@ -82,6 +82,26 @@ std::string format_encryption(const Json& nodes) {
   return text;
 }
 
+/// Empty until a node reports a replacement of the CA. A majority is only counted.
+std::string format_authorities(const Json& nodes) {
+  std::map<std::string, std::vector<std::string>> groups;
+  for (const Json& node : nodes) {
+    const std::string step = node.value("ca_step", "unsupported");
+    std::string label = step == "original" ? "The first CA on" : "Upgrade these nodes to replace the CA";
+    if (!node.value("ca_id", Json()).is_null()) label = fmt::format("CA {} {} on", get_cell(node, "ca_id"), step);
+    groups[label].push_back(get_cell(node, "name"));
+  }
+  if (groups.empty() || !groups.begin()->first.starts_with("CA")) return "";
+  std::string text;
+  for (const auto& [label, names] : groups) {
+    const bool is_counted = label.starts_with("CA") && names.size() > std::max<std::size_t>(1, nodes.size() / 2);
+    text += mask_control_characters(is_counted ? fmt::format("{} {} nodes", label, names.size())
+                                               : fmt::format("{}: {}", label, fmt::join(names, " "))) +
+            '\n';
+  }
+  return text;
+}
+
 std::string format_node_table(const Json& nodes) {
   TextRows rows{{"NODE", "ROLE", "AGE", "HOPS", "LINKS", "SPOOL", "USED", "FULL_IN", "OPEN", "VERSION"}};
   for (const Json& node : nodes) {
@@ -95,7 +115,7 @@ std::string format_node_table(const Json& nodes) {
                     get_duration_cell(node, "seconds_until_full"),
                     is_satellite ? get_cell(node, "open_transfers") : "-", get_cell(node, "version")});
   }
-  return format_text_table(rows) + format_encryption(nodes) + format_faults(nodes);
+  return format_text_table(rows) + format_encryption(nodes) + format_authorities(nodes) + format_faults(nodes);
 }
 
 std::string format_counts(const Json& rollout) {

@@ -118,6 +118,8 @@ void add_node_summary(JsonWriter& json, const NodeTelemetry& node, TimePoint now
   json.add_number("policy_version", summary.policy_version());
   json.add_number("plan_version", summary.plan_version());
   json.add_number("revocation_count", summary.revocations());
+  json.add_text("ca_step", get_authority_step_name(summary.authority_step()));
+  json.add_text_or_null("ca_id", summary.authority_id() == 0 ? "" : format_short_hash(summary.authority_id()));
   json.add_text("encryption",
                 kStreamKeyNames[std::min<std::size_t>(summary.stream_key(), std::size(kStreamKeyNames) - 1)]);
   json.add_text_or_null("journal_id", summary.journal_id() == 0 ? "" : format_short_hash(summary.journal_id()));

@@ -16,10 +16,22 @@ const getPolicyVersion = ({ nodes }) => nodes.reduce((version, node) => Math.max
 const formatPolicy = (version) => (version > 0 ? `the policy of ${formatClockTime(version)}` : 'no published policy');
 const isSpoolFull = (node) => getSpoolFraction(node) >= NEARLY_FULL_FRACTION || node.full_quotas.length > 0;
 
+// The steps of `keys rotate-ca`, in their order.
+const CA_STEPS = ['staged', 'switched', 'retired'];
+const formatAuthority = (node) => (node.ca_id ? `CA ${node.ca_id} ${node.ca_step}` : 'the first CA');
+
+// Returns null unless a node reports a replacement of the CA. A ground node has each step first.
+function findNewestAuthority({ nodes }) {
+  const getRank = (node) => (node.role === 'ground' && !node.is_stale ? 10 : 0) + CA_STEPS.indexOf(node.ca_step);
+  const [newest] = nodes.filter((node) => node.ca_id).sort((first, second) => getRank(second) - getRank(first));
+  return newest ? formatAuthority(newest) : null;
+}
+
 // Returns [{ node, tone, problem, detail, link }], the most severe first.
 function listProblems(fleet) {
   const problems = [];
   const policyVersion = getPolicyVersion(fleet);
+  const authority = findNewestAuthority(fleet);
   for (const node of fleet.nodes) {
     const addProblem = (tone, problem, detail, link) => problems.push({ node, tone, problem, detail, link });
     for (const { component, message } of node.faults) addProblem('bad', `Fault: ${component}`, message);
@@ -50,6 +62,10 @@ function listProblems(fleet) {
         'Old policy',
         `It reports ${formatPolicy(node.policy_version)}, not ${formatPolicy(policyVersion)}`,
       );
+    if (authority && node.ca_step === 'unsupported')
+      addProblem('warning', 'Old CA', `Upgrade it, because its version cannot follow to ${authority}`);
+    else if (authority && formatAuthority(node) !== authority)
+      addProblem('warning', 'Old CA', `It reports ${formatAuthority(node)}, not ${authority}`);
     if (node.is_stale) addProblem('warning', NO_TELEMETRY, `The last report is ${formatDuration(node.age_s)} old`);
   }
   return problems.sort((first, second) => (second.tone === 'bad') - (first.tone === 'bad'));
@@ -181,6 +197,7 @@ function drawNodeDetails(node, allowsCommands) {
         formatIdentifier(node.role),
         node.domain && `domain ${node.domain}`,
         `version ${node.version}`,
+        node.ca_id && formatAuthority(node),
         `up for ${formatDuration(node.uptime_s)}`,
         isSatellite && `spool ${formatBytes(node.spool_used_bytes)} of ${formatBytes(node.spool_capacity_bytes)}`,
         `reported ${formatDuration(node.age_s)} ago`,

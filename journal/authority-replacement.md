@@ -1,0 +1,87 @@
+# Replacing the CA over the mesh
+
+## Problem
+
+In 0.3.0, a new CA needed a shell on every node. Old and new nodes could not link, the policy, the plan and the command log were void, and `releases verify` failed on one era or the other.
+A second certificate in `ca.crt` was ignored without a message. The requirements:
+
+1. Three steps from the ground: stage, switch, retire. Afterwards the old key can do nothing.
+2. A satellite that has missed every step, or whose disk returns to its state at launch, still gets a link. Without one, nothing can repair it.
+3. Revocations, settings, the plan, waiting commands, stream keys and old releases stay valid.
+
+## What happens to the existing certificates
+
+These were compared by reasoning, and only the last was built.
+
+| Option | Verdict |
+| --- | --- |
+| A command gives each node a new key and certificate, as `rotate-key` does | 600 restarts, and stations take no commands. The retirement must wait for every satellite, and a later restore strands one for good |
+| The new CA signs each existing key again, and the certificates are flooded | 220 kB for 640 nodes. A restored node presents its old certificate, and trusts none of its neighbors' new ones. Everything that an operator has signed embeds an old certificate |
+| The old CA stays valid up to the highest ID that it has issued | 4 bytes, but a thief issues a certificate with an existing ID |
+| **The new CA signs the SHA-256 of each certificate that the old one has issued** | 21 kB for 640 nodes. No node changes its certificate or restarts |
+
+With that list, a step changes only what a node accepts, and never what it presents. There is no state in which two honest nodes refuse each other, so the steps need no agreement, no rollback and no order among the nodes.
+The price: the nodes' keys are as old as before. Replacing them is the job of `rotate-key`, and is needed only if they were stolen too.
+
+**New certificates.** Over the years, all neighbors of a restored satellite can have certificates of a CA that it does not know. So the old CA signs its successor's certificate, as in the key update of RFC 4210, and
+that follows each new certificate in its file and in its DTLS flight. The satellite accepts it for that handshake, and then receives the documents. A flight has at most 16 datagrams, which limits a fleet to 8 CAs.
+The first CA has `pathlen:0`, so other X.509 tools refuse that chain; nodes treat each CA as a trust anchor of its own.
+
+**Transport.** The steps are documents of the policy replica. That gave flooding, repair after a partition, storage, the catalog's order and the API without new code. A CA's key signs them directly.
+The first sketch used the revocations' in-memory signer, whose certificate the retirement itself would have voided, and with it the path by which a late node follows.
+
+**Revocations.** The list cannot keep the in-memory signers of old revocations: a thief can add a revocation of an ID that is already revoked, and would keep that signer. So `retire` signs all revocations again, with the
+settings that they had kept. A document's ID covers only its body, so a thief could publish that future body first, and the retirement would then remove the only copy. Each new one therefore has a random nonce.
+
+**`ca.crt`** only grows, and its first certificate stays first. The catalog's fleet ID, which hashes that one, is unchanged, and a program of 0.3.0 still reads the file.
+
+## Two successors
+
+Whoever has the old key can sign a successor, and no rule can tell the thief's from the operator's.
+
+| Rule | If the current key is stolen | If the staged key is lost |
+| --- | --- | --- |
+| The highest version wins | The thief takes the fleet at any time before the switch | Stage another |
+| **The first wins, for good** | A successor that was staged earlier retires the thief | The fleet keeps its CA, as in 0.3.0 |
+
+RFC 8649 commits to the next root key in a similar way. It also covers a lost `ca.key`, because the last two steps need only the new key. A spare CA should therefore be staged before launch, when it also enters each node's `ca.crt`.
+
+## What a step refuses
+
+A node that is merely out of contact delays nothing. `switch` and `retire` name the nodes whose last report is of 0.3.0, and those that never reported. `retire` also names each node whose ID and name
+`issued/` lacks, as after a restore of the key directory. If that was forced, repeating it with the missing file adds the certificate.
+
+## Stations' certificates in the plan
+
+| Option | Verdict |
+| --- | --- |
+| A document of the policy replica | A relay of 0.3.0 drops it, and it can arrive after its contact |
+| **A field of the plan's link blocks** | Old relays forward it, and it takes effect with its contacts |
+
+A plan carries all of its stations, because a port's configuration can make a contact receive-only without the plan showing that. Forty stations add 14 kB to a week's 22.6 MB; an amendment has only the changed ones.
+
+## Results
+
+`benchmarks/fleet/measure_ca_replacement.py` ran 600 satellites, 8 stations and a ground node as processes, with 10% loss on each link and uplinks of 0.25 Mbit/s. Twelve satellites were cut off through all three steps.
+Meanwhile there were 52 kills, 38 more that deleted the node's documents, and 48 isolations, each of up to 10 s. All 735 accepted files were acknowledged, released once and intact.
+
+| Seconds until telemetry shows the step | Half | 90% | All |
+| --- | --- | --- | --- |
+| Stage | 21 | 28 | 49 |
+| Switch | 15 | 20 | 27 |
+| Retire | 14 | 21 | 30 |
+| The twelve, from their return | 18 | 21 | 23 |
+
+That is one run on 10 cores that other jobs also used, with about 300 runnable processes, so it shows correctness and not speed. Twenty satellites needed 2 to 4 s for half.
+
+`AuthorityTrialTest` replaces the CA twice in virtual time, during crashes, restores, partitions and key rotations. It passed 300 seeds beyond the 12 of the test suite.
+
+## What remains
+
+1. A staged CA cannot be withdrawn. Its own key could sign that.
+2. A node that has lost its documents trusts its `ca.crt` until a neighbor tells it more, as with revocations. A thief of the old key who reaches it first can give it another successor, and then only a shell helps.
+   A second copy of the changes beside `rotated_key_file` would narrow that.
+3. `retire` compares the nodes with `issued/` by ID and name. Two key directories that gave one satellite the same new ID would pass; telemetry could carry a hash of the certificate.
+4. The seeded trial drives fleet agents with real certificates. `simulate-faults` and `simulate-fleets` use simulated credentials, which have no chain of CAs.
+5. An open-loop key offer carries no successors, so a station that has missed the staging refuses a satellite with a new certificate until it has a backhaul again.
+6. A new CA keeps the installation keys. Only the revocation of a ground node replaces them.
