@@ -1,2 +1,2 @@
-add_executable(relay_rate relay_rate.cpp)
-target_link_libraries(relay_rate PRIVATE crossflow_daemon_udp crossflow_simulated_credentials)
+add_executable(relay_peer relay_peer.cpp)
+target_link_libraries(relay_peer PRIVATE crossflow_daemon_udp)

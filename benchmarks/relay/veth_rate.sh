@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
-# Usage, as root: benchmarks/relay/veth_rate.sh RELAY_RATE_EXECUTABLE [ARGUMENT...]
-# Runs relay_rate across veth pairs and a router that drops 5% of the packets, in three private network namespaces. Unlike on
+# Usage, as root: benchmarks/relay/veth_rate.sh benchmarks/relay/relay_rate.py [ARGUMENT...]
+# Runs it across veth pairs and a router that drops 5% of the packets, in three private network namespaces. Unlike on
 # loopback, the relay pays for software segmentation, and the kernel's GRO must rebuild its batches from single packets.
 set -euo pipefail
 [[ -n ${IS_ROUTER:-} ]] || IS_ROUTER=1 exec unshare --net "$0" "$@"
