@@ -4,7 +4,6 @@
 
 #include <utility>
 
-#include "base/core/arithmetic.hpp"
 #include "daemon/runtime/log.hpp"
 
 namespace crossflow {
@@ -12,10 +11,10 @@ namespace {
 
 /// About the CPU time of sleeping and being woken, so spinning first costs at most twice the better choice.
 constexpr Duration kSpinTime = 20us;
-/// Several poll intervals, and a fraction of the time that a socket can buffer.
-constexpr Duration kLoadPeriod = 8ms;
-/// A saturated link pauses for about a round trip, so a lane is given up only after this time without overload.
-constexpr Duration kReleaseDelay = 48ms;
+/// Work beyond `max_utilization` of one core allows threads once it reaches this, which takes a busy owner 4 ms.
+constexpr Duration kOverloadWork = 400us;
+/// A saturated link pauses for about a round trip, so this much is remembered.
+constexpr Duration kMaxExcessWork = 40ms;
 /// Outlasts a wait for credit.
 constexpr Duration kHighLoadDuration = 100ms;
 /// The lock is held for well under a microsecond.
@@ -70,28 +69,20 @@ void LaneThreads::set_owner_busy(bool is_busy, TimePoint now) {
   Lock lock = acquire_lock();
   update_load(lock, now);
   is_owner_busy_ = is_busy;
+  owner_time_ = now;
 }
 
 void LaneThreads::update_load(Lock& /*lock*/, TimePoint now) {
+  if (now <= load_time_) return;
   const Duration elapsed = now - std::exchange(load_time_, now);
-  // A thread that is still awake when the owner returns has worked through the owner's pause.
-  if (is_owner_busy_ || awake_count_ > 0) busy_time_ += elapsed;
-  if (now < period_start_ + kLoadPeriod) return;
-  const double utilization =
-      to_seconds(std::exchange(busy_time_, 0ns)) / to_seconds(now - std::exchange(period_start_, now));
-  if (utilization > max_utilization_) {
-    allowed_count_ = std::min(allowed_count_ + 1, max_thread_count_);
-  } else if (now >= release_time_) {
-    allowed_count_ = subtract_saturating(allowed_count_, std::size_t{1});
-  } else {
-    return;
-  }
-  release_time_ = now + kReleaseDelay;
+  const double busy_count = static_cast<double>(awake_count_ + (is_owner_busy_ ? 1 : 0));
+  excess_work_ = std::clamp(excess_work_ + from_seconds(to_seconds(elapsed) * (busy_count - max_utilization_)), 0ns,
+                            kMaxExcessWork);
 }
 
 void LaneThreads::request_threads(Lock& lock, std::size_t count, TimePoint now) {
   update_load(lock, now);
-  if (max_utilization_ > 0) count = std::min(count, allowed_count_);
+  if (max_utilization_ > 0 && excess_work_ < kOverloadWork) return;
   if (count > 0) high_load_end_ = now + kHighLoadDuration;
   while (awake_count_ < std::min(count, max_thread_count_ - 1)) {
     if (awake_count_ < threads_.size()) {
@@ -121,6 +112,7 @@ void LaneThreads::run_thread(std::size_t lane_index) {
       sleep_time = sleep_time.value_or(now + kSpinTime);
       spin_until_progress(lock, *sleep_time);
     } else {
+      update_load(lock, now);
       --awake_count_;
       has_wake_request_.wait(lock, [this] { return wake_request_count_ > 0 || is_stopping_; });
       if (!is_stopping_) --wake_request_count_;

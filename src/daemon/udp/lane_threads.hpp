@@ -51,7 +51,7 @@ class LaneThreads {
   /// Wakes or starts threads until `count` are awake, as far as the load and the limit allow. May release `lock`.
   void request_threads(Lock& lock, std::size_t count, TimePoint now);
   /// True if the load has recently justified a requested thread, whether or not the limit allowed it.
-  [[nodiscard]] bool has_high_load() const { return load_time_ < high_load_end_; }
+  [[nodiscard]] bool has_high_load() const { return owner_time_ < high_load_end_; }
 
  private:
   static void acquire_lock(Lock& lock);
@@ -61,12 +61,10 @@ class LaneThreads {
 
   std::size_t max_thread_count_;
   double max_utilization_;
-  std::size_t allowed_count_ = 0;  // Of other threads. It may exceed the limit by one.
-  TimePoint period_start_;
-  Duration busy_time_{};  // From period_start_ to load_time_.
+  Duration excess_work_{};
   TimePoint load_time_;
+  TimePoint owner_time_;
   TimePoint high_load_end_;
-  TimePoint release_time_;  // Before it, allowed_count_ does not fall.
   bool is_owner_busy_ = false;
   alignas(64) JobRunner run_job_;
   std::vector<std::jthread> threads_;
