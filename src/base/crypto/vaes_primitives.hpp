@@ -146,12 +146,13 @@ class PolyvalKey {
     return sum.reduce_sum();
   }
 
- private:
+  /// Multiplies the lower block by the key to the power of kPowerCount - `power_index`, and the upper one by the next.
   [[gnu::always_inline]] CROSSFLOW_VAES_TARGET void add_products(ProductSum& sum, __m256i blocks,
                                                                  std::size_t power_index) const {
     sum.add_products(blocks, load_vector(&powers_[power_index]), load_vector(&folded_powers_[power_index]));
   }
 
+ private:
   /// Of the key, descending to the first. The zeros after it are the factor of a vector's unused block.
   alignas(64) __m128i powers_[kPowerCount + 2]{};
   __m128i folded_powers_[kPowerCount + 2]{};
