@@ -88,8 +88,9 @@ class VaesCipher final : public PacketCipher {
                                                               _mm_sub_epi8(indexes, _mm_set1_epi8(overlap_bytes)));
     store_block(output + input.size() - kBlockBytes, tail_output);
     _mm256_storeu_si256(reinterpret_cast<__m256i*>(output), head_output);
-    const __m128i reversed_tail = _mm_shuffle_epi8(IsSealing ? tail_output : tail_input,
-        _mm_adds_epu8(_mm_sub_epi8(_mm_set1_epi8(0x7f), indexes), _mm_set1_epi8(overlap_bytes)));
+    const __m128i reversed_tail =
+        _mm_shuffle_epi8(IsSealing ? tail_output : tail_input,
+                         _mm_adds_epu8(_mm_sub_epi8(_mm_set1_epi8(0x7f), indexes), _mm_set1_epi8(overlap_bytes)));
 
     ProductSum sum;
     std::size_t power_index = kPowerCount - 2;

@@ -11,6 +11,8 @@ namespace {
 
 /// Small enough that the kernel copies the datagrams out of the L2 cache.
 constexpr std::size_t kBatchesPerSendJob = 2;
+/// Each key update fills many receive jobs with packets that no lane could decrypt.
+constexpr std::size_t kMaxKeptBytes = 16 << 10;
 /// The kernel takes a datagram's timestamp shortly before it queues the datagram.
 constexpr Duration kMaxEnqueueDelay = 1s;
 
@@ -48,7 +50,9 @@ class RouteWriter final : public DatagramWriter {
 
 ReceivedItem ReceiveJob::take_item() {
   const Item& item = items_[next_.item++];
-  const ReceivedItem result{item.origin, std::span(packets_.runs).subspan(next_.run, item.run_count),
+  const ReceivedItem result{item.origin,
+                            *context_,
+                            std::span(packets_.runs).subspan(next_.run, item.run_count),
                             std::span(packets_.symbols).subspan(next_.symbol, item.symbol_count),
                             ByteView(bytes_).subspan(next_.byte, item.run_count == 0 ? item.byte_count : 0),
                             item.byte_count};
@@ -68,6 +72,8 @@ std::size_t ReceiveJob::clear() {
   packets_.runs.clear();
   packets_.symbols.clear();
   bytes_.clear();
+  if (bytes_.capacity() > kMaxKeptBytes) bytes_.shrink_to_fit();
+  context_.reset();
   next_ = {};
   return std::exchange(ignored_count_, 0);
 }
@@ -106,21 +112,24 @@ std::span<const ReceivedBatch> Lane::read_batches(UdpSocket& socket, std::size_t
   return std::span(slots_).first(batch_count_);
 }
 
-void Lane::decrypt_batches(const Drain& drain, ReceiveJob& job) {
+void Lane::decrypt_batches(Listener& listener, std::shared_ptr<const ReceiveContext> context, TimePoint empty_time,
+                           ReceiveJob& job) {
+  job.context_ = std::move(context);
   for (std::size_t index = 0; index < batch_count_; ++index) {
     symbol_slots_[index].finish_batch(slots_[index]);
-    decrypt_batch(slots_[index], symbol_slots_[index], drain, job);
+    decrypt_batch(slots_[index], symbol_slots_[index], listener,
+                  get_arrival_time(slots_[index], job.context_->wall_clock, empty_time), job);
   }
   cipher_.reset();
   cipher_key_ = nullptr;
 }
 
 /// Copies each datagram that it cannot decrypt, so that the link decides about it as it would without lanes.
-void Lane::decrypt_batch(const ReceivedBatch& batch, SymbolSlot& symbols, const Drain& drain, ReceiveJob& job) {
+void Lane::decrypt_batch(const ReceivedBatch& batch, SymbolSlot& symbols, Listener& listener, TimePoint arrival,
+                         ReceiveJob& job) {
   if (batch.total_bytes == 0) return;
-  DatagramOrigin origin{.sender = batch.sender,
-                        .local_address = batch.local_address,
-                        .arrival = get_arrival_time(batch, drain.wall_clock, drain.empty_time)};
+  DatagramOrigin origin{
+      .socket = &listener.socket, .sender = batch.sender, .local_address = batch.local_address, .arrival = arrival};
   const auto append_datagram = [&](ByteView datagram) {
     job.items_.push_back({.origin = origin, .byte_count = datagram.size()});
     job.bytes_.insert(job.bytes_.end(), datagram.begin(), datagram.end());
@@ -131,7 +140,6 @@ void Lane::decrypt_batch(const ReceivedBatch& batch, SymbolSlot& symbols, const 
     return holder != nullptr ? holder->get_block().first(datagram.size()) : datagram;
   };
   const std::size_t datagram_count = (batch.total_bytes + batch.datagram_bytes - 1) / batch.datagram_bytes;
-  const Listener& listener = drain.listener;
   const auto port = listener.accepts_any_sender ? listener.ports.begin() : listener.ports.find(batch.sender);
   if (port == listener.ports.end()) {
     const ByteView datagram = get_datagram(0);
@@ -144,7 +152,7 @@ void Lane::decrypt_batch(const ReceivedBatch& batch, SymbolSlot& symbols, const 
   }
   origin.port = port->second;
   origin.is_from_peer = batch.sender == port->first;
-  const auto& [key, format] = drain.keys[port->second];
+  const auto& [key, format] = job.context_->keys[port->second];
   bool follows_packet = false;
   for (std::size_t index = 0; index < datagram_count; ++index) {
     const ByteView datagram = get_datagram(index);

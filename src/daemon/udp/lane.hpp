@@ -9,7 +9,7 @@
 
 namespace crossflow {
 
-/// A socket, and the ports that receive from it.
+/// A socket, and the ports that receive from it. Call LaneScheduler::pause_receiving() before changing them.
 struct Listener {
   UdpSocket socket;
   std::map<SocketAddress, PortIndex> ports;  ///< By the peer's address.
@@ -21,11 +21,19 @@ struct Listener {
   // The scheduler's lock guards the rest.
   std::size_t ciphertext_symbol_bytes = 0;                   ///< 0 unless the last decrypted packet had ciphertext.
   std::size_t slot_count = std::tuple_size_v<ReceiveSlots>;  ///< For the next receive call.
-  std::size_t drained_bytes = 0;                             ///< By the current or last drain.
+  std::size_t remaining_batch_count = 0;                     ///< Of the current step. 0 once the socket is empty.
+  TimePoint full_time{};                                     ///< When a receive call last filled all its slots.
   TimePoint empty_time = TimePoint::clock::now();            ///< When a receive call last emptied the socket.
 };
 
+/// What the lanes know of the node. A change replaces it, so that no lane waits.
+struct ReceiveContext {
+  std::vector<ReceiveKey> keys;  ///< One for each port.
+  WallClock wall_clock;
+};
+
 struct DatagramOrigin {
+  UdpSocket* socket = nullptr;
   std::optional<PortIndex> port;
   SocketAddress sender;
   bool is_from_peer = false;
@@ -36,6 +44,7 @@ struct DatagramOrigin {
 /// Consecutive decrypted data packets of one batch, or else one datagram as it arrived.
 struct ReceivedItem {
   const DatagramOrigin& origin;
+  const ReceiveContext& context;
   std::span<const IncomingRun> runs;
   std::span<Symbol> symbols;
   ByteView datagram;
@@ -71,6 +80,7 @@ class ReceiveJob {
     std::size_t byte_count = 0;
   };
 
+  std::shared_ptr<const ReceiveContext> context_;
   std::vector<Item> items_;
   DataPacketDecryptor::Output packets_;
   Bytes bytes_;
@@ -113,19 +123,12 @@ class SendJob {
 
 class alignas(64) Lane {
  public:
-  /// What the lanes need during one drain of a socket. `keys` has an entry for each port.
-  struct Drain {
-    Listener& listener;
-    const std::vector<ReceiveKey>& keys;
-    WallClock wall_clock;
-    TimePoint empty_time;  ///< When a receive call of an earlier drain last emptied the socket.
-  };
-
   /// Makes one system call. Unless `symbol_bytes` is 0, the kernel writes the first batches into the blocks of
   /// symbols of that size.
   std::span<const ReceivedBatch> read_batches(UdpSocket& socket, std::size_t slot_count, std::size_t symbol_bytes);
-  /// Appends the batches of the last read_batches() to `job`.
-  void decrypt_batches(const Drain& drain, ReceiveJob& job);
+  /// Fills `job` with the batches of the last read_batches(). A call at `empty_time` had emptied the socket before.
+  void decrypt_batches(Listener& listener, std::shared_ptr<const ReceiveContext> context, TimePoint empty_time,
+                       ReceiveJob& job);
   /// `buffer` then refers to the symbols of `job`.
   void seal_datagrams(const SendJob& job, SendBuffer& buffer);
 
@@ -133,7 +136,8 @@ class alignas(64) Lane {
   /// Each reserves symbols for the longest batch. A call has more slots only after short batches, which are copied.
   static constexpr std::size_t kSymbolSlotCount = 4;
 
-  void decrypt_batch(const ReceivedBatch& batch, SymbolSlot& symbols, const Drain& drain, ReceiveJob& job);
+  void decrypt_batch(const ReceivedBatch& batch, SymbolSlot& symbols, Listener& listener, TimePoint arrival,
+                     ReceiveJob& job);
 
   ReceiveSlots slots_;
   std::array<SymbolSlot, std::tuple_size_v<ReceiveSlots>> symbol_slots_;

@@ -9,7 +9,15 @@ namespace {
 
 /// Small enough that the datagrams of one call are still in the cache when they are decrypted (journal/node-speed.md).
 constexpr std::size_t kReceiveCallBytes = 2 * ReceivedBatch::kBufferBytes;
-constexpr std::size_t kMaxUndeliveredJobs = 32;
+/// Outlasts the longest poll of a saturated node.
+constexpr std::size_t kMaxUndeliveredJobs = 256;
+/// While other lanes run, the node's thread receives for at most this long before it polls.
+constexpr Duration kMaxSharedReceiveTime = 1ms;
+/// The other lanes try an empty socket again after the first time, if it had a backlog within the second.
+constexpr Duration kRetryDelay = 50us;
+constexpr Duration kBacklogLifetime = 5ms;
+/// A full socket loses packets, whereas a full relay queue only withholds credit. Feedback must still leave.
+constexpr std::size_t kReceiveJobsPerSendJob = 3;
 /// With more, the node's thread runs jobs instead of adding them. That bounds the delay that the links do not model.
 constexpr std::size_t kMaxQueuedSends = 64;
 
@@ -44,60 +52,90 @@ void merge_first_job(std::span<ReceiveJob* const> jobs, const LaneScheduler::Ite
 
 LaneScheduler::LaneScheduler(std::size_t lane_count, double max_utilization)
     : lanes_(lane_count),
-      threads_(lane_count, max_utilization,
-               [this](Lock& lock, std::size_t lane_index) {
-                 return run_send_job(lock, lane_index) || run_receive_job(lock, lane_index);
-               }),
+      threads_(lane_count, max_utilization, std::bind_front(&LaneScheduler::run_next_job, this)),
       free_buffers_(lane_count) {}
 
-std::size_t LaneScheduler::drain_socket(Listener& listener, const std::vector<ReceiveKey>& keys,
-                                        std::size_t max_batch_count, const WallClock& wall_clock,
-                                        const ItemHandler& handler) {
+bool LaneScheduler::run_next_job(Lock& lock, std::size_t lane_index) {
+  return (receive_streak_ < kReceiveJobsPerSendJob && run_receive_job(lock, lane_index)) ||
+         run_send_job(lock, lane_index) || run_receive_job(lock, lane_index);
+}
+
+void LaneScheduler::add_listener(Listener& listener) {
+  const Lock lock = threads_.acquire_lock();
+  listeners_.push_back(&listener);
+}
+
+void LaneScheduler::pause_receiving() {
   Lock lock = threads_.acquire_lock();
-  const Lane::Drain drain{listener, keys, wall_clock, listener.empty_time};
-  drain_ = &drain;
-  remaining_batch_count_ = max_batch_count;
-  delivered_count_ = 0;
-  const std::size_t expected_bytes = std::exchange(listener.drained_bytes, 0);
+  context_.reset();
+  while (std::ranges::any_of(receives_, [](const auto& entry) { return !entry->overlap_end; }))
+    threads_.wait_for_progress(lock);
+}
+
+bool LaneScheduler::may_hold_datagrams() {
+  Lock lock = threads_.acquire_lock();
+  return !receives_.empty() || threads_.has_awake_thread(lock);
+}
+
+std::size_t LaneScheduler::receive_datagrams(const std::shared_ptr<const ReceiveContext>& context,
+                                             std::size_t max_batch_count, const ItemHandler& handler) {
+  Lock lock = threads_.acquire_lock();
+  context_ = context;
+  for (Listener* listener : listeners_) listener->remaining_batch_count = max_batch_count;
+  const std::size_t expected_bytes = std::exchange(step_bytes_, 0);
+  const std::size_t waiting_end = delivered_count_ + receives_.size();
+  const TimePoint end_time = TimePoint::clock::now() + kMaxSharedReceiveTime;
   std::size_t ignored_count = 0;
-  while (remaining_batch_count_ > 0 || !receives_.empty()) {
+  while (true) {
+    if (const TimePoint now = TimePoint::clock::now(); step_bytes_ >= kReceiveCallBytes / 2 || !receives_.empty()) {
+      // A socket does not say how much it holds. A step resembles the previous one, or continues as long as it has run.
+      threads_.request_threads(lock, std::max(expected_bytes, step_bytes_) / kReceiveCallBytes, now);
+      if (now >= end_time && delivered_count_ >= waiting_end && threads_.has_awake_thread(lock)) break;
+    }
     if (const std::optional<std::size_t> count = deliver_first_job(lock, handler)) {
       ignored_count += *count;
     } else if (!run_receive_job(lock, 0)) {
-      threads_.wait_for_progress(lock);
-    } else if (remaining_batch_count_ > 0) {
-      // The socket does not say how much it holds. A drain resembles the previous one, or continues as long as it has
-      // run.
-      const auto [lower_bytes, upper_bytes] = std::minmax(expected_bytes, listener.drained_bytes);
-      threads_.request_threads(lock, (upper_bytes - lower_bytes) / kReceiveCallBytes, TimePoint::clock::now());
+      break;
     }
   }
-  drain_ = nullptr;
   return ignored_count;
 }
 
+Listener* LaneScheduler::select_listener(std::size_t lane_index, TimePoint now) {
+  for (std::size_t count = 0; count < listeners_.size(); ++count) {
+    Listener* listener = listeners_[++listener_index_ % listeners_.size()];
+    const bool is_worth_retry =
+        now >= listener->empty_time + kRetryDelay && now < listener->full_time + kBacklogLifetime;
+    if (listener->remaining_batch_count > 0 || (lane_index > 0 && is_worth_retry)) return listener;
+  }
+  return nullptr;
+}
+
 bool LaneScheduler::run_receive_job(Lock& lock, std::size_t lane_index) {
-  if (remaining_batch_count_ == 0 || receives_.size() >= kMaxUndeliveredJobs) return false;
-  Lane& lane = lanes_[lane_index];
-  const Lane::Drain& drain = *drain_;
-  Listener& listener = drain.listener;
-  QueuedReceive& entry = *receives_.emplace_back(take_or_create(free_receives_));
-  const std::size_t slot_count = listener.slot_count;
   const TimePoint call_time = TimePoint::clock::now();
+  if (!context_ || receives_.size() >= kMaxUndeliveredJobs) return false;
+  Listener* const listener = select_listener(lane_index, call_time);
+  if (listener == nullptr) return false;
+  ++receive_streak_;
+  Lane& lane = lanes_[lane_index];
+  QueuedReceive& entry = *receives_.emplace_back(take_or_create(free_receives_));
+  std::shared_ptr<const ReceiveContext> context = context_;
+  const std::size_t slot_count = listener->slot_count;
+  const TimePoint empty_time = listener->empty_time;
   std::span<const ReceivedBatch> batches;
-  threads_.run_unlocked(lock, [&, symbol_bytes = listener.ciphertext_symbol_bytes] {
-    batches = lane.read_batches(listener.socket, slot_count, symbol_bytes);
+  threads_.run_unlocked(lock, [&, symbol_bytes = listener->ciphertext_symbol_bytes] {
+    batches = lane.read_batches(listener->socket, slot_count, symbol_bytes);
   });
   const std::size_t overlap_end = delivered_count_ + receives_.size();
   const bool is_full = batches.size() == slot_count;
-  if (!is_full) listener.empty_time = call_time;
-  remaining_batch_count_ = is_full ? subtract_saturating(remaining_batch_count_, batches.size()) : 0;
+  (is_full ? listener->full_time : listener->empty_time) = call_time;
+  listener->remaining_batch_count = is_full ? subtract_saturating(listener->remaining_batch_count, slot_count) : 0;
   if (!batches.empty()) {
-    for (const ReceivedBatch& batch : batches) listener.drained_bytes += batch.total_bytes;
-    listener.slot_count = choose_slot_count(batches);
-    threads_.run_unlocked(lock, [&] { lane.decrypt_batches(drain, entry.job); });
+    for (const ReceivedBatch& batch : batches) step_bytes_ += batch.total_bytes;
+    listener->slot_count = choose_slot_count(batches);
+    threads_.run_unlocked(lock, [&] { lane.decrypt_batches(*listener, std::move(context), empty_time, entry.job); });
     if (const auto symbol_bytes = entry.job.get_ciphertext_symbol_bytes())
-      listener.ciphertext_symbol_bytes = *symbol_bytes;
+      listener->ciphertext_symbol_bytes = *symbol_bytes;
   }
   entry.overlap_end = overlap_end;
   return true;
@@ -182,6 +220,7 @@ void LaneScheduler::run_until_sent(Lock& lock, Ticket ticket) {
 bool LaneScheduler::run_send_job(Lock& lock, std::size_t lane_index) {
   if (started_count_ == sends_.size() || started_count_ >= 2 * lanes_.size()) return false;
   QueuedSend& entry = *sends_[started_count_++];
+  receive_streak_ = 0;
   const bool is_alone = started_count_ == 1 && !threads_.has_awake_thread(lock);
   std::unique_ptr<SendBuffer> buffer = take_or_create(free_buffers_[lane_index]);
   threads_.run_unlocked(lock, [&] {

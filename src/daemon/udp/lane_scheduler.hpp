@@ -1,5 +1,5 @@
-// Runs the socket calls and ciphers of a node on parallel lanes, and keeps the order of its datagrams
-// (journal/packet-lanes.md).
+// Runs the socket calls and ciphers of a node on lanes, which continue between the node's steps, and keeps the order of
+// its datagrams (journal/independent-lanes.md).
 #pragma once
 
 #include <deque>
@@ -18,10 +18,16 @@ class LaneScheduler {
   LaneScheduler(std::size_t lane_count, double max_utilization);
   ~LaneScheduler() { threads_.stop(); }
 
-  /// Calls `handler` in the order of arrival, until the socket is empty or `max_batch_count` batches are read. Returns
-  /// the number of datagrams from unknown senders. `keys` and the listener's ports must not change meanwhile.
-  std::size_t drain_socket(Listener& listener, const std::vector<ReceiveKey>& keys, std::size_t max_batch_count,
-                           const WallClock& wall_clock, const ItemHandler& handler);
+  /// `listener` must outlive the scheduler.
+  void add_listener(Listener& listener);
+  /// Calls `handler` in the order of arrival, and returns the number of datagrams from unknown senders. A single lane
+  /// reads each socket until it is empty or has had `max_batch_count` batches. Other lanes go on after the call.
+  std::size_t receive_datagrams(const std::shared_ptr<const ReceiveContext>& context, std::size_t max_batch_count,
+                                const ItemHandler& handler);
+  /// No lane uses a listener from now until the next receive_datagrams().
+  void pause_receiving();
+  /// True if receive_datagrams() may have work although no socket is readable.
+  [[nodiscard]] bool may_hold_datagrams();
 
   /// These three follow the contracts of DatagramSink and PacketOffload.
   MutableByteView append_datagram(const SendRoute& route, std::size_t size);
@@ -38,7 +44,7 @@ class LaneScheduler {
 
   struct QueuedReceive {
     ReceiveJob job;
-    /// Set once the job is finished: how many jobs of the drain had started when its receive call returned.
+    /// Set once the job is finished: how many jobs had started when its receive call returned.
     std::optional<std::size_t> overlap_end;
   };
   struct QueuedSend {
@@ -47,6 +53,9 @@ class LaneScheduler {
     std::size_t lane_index = 0;          ///< Of the lane that owns `buffer`.
   };
 
+  bool run_next_job(Lock& lock, std::size_t lane_index);
+  /// Returns null if no socket is worth a call.
+  Listener* select_listener(std::size_t lane_index, TimePoint now);
   bool run_receive_job(Lock& lock, std::size_t lane_index);
   /// Returns the number of datagrams from unknown senders, or nullopt if the first job must still wait.
   std::optional<std::size_t> deliver_first_job(Lock& lock, const ItemHandler& handler);
@@ -65,9 +74,12 @@ class LaneScheduler {
   std::vector<ReceiveJob*> overlapping_jobs_;  // Of deliver_first_job().
 
   // The lock of threads_ guards the rest.
-  alignas(64) const Lane::Drain* drain_ = nullptr;
-  std::size_t remaining_batch_count_ = 0;
-  std::size_t delivered_count_ = 0;  // The jobs of the drain that precede receives_.
+  alignas(64) std::shared_ptr<const ReceiveContext> context_;  // Null while receiving is paused.
+  std::vector<Listener*> listeners_;
+  std::size_t listener_index_ = 0;   // Of the last receive job.
+  std::size_t step_bytes_ = 0;       // Received since the last step began.
+  std::size_t receive_streak_ = 0;   // The receive jobs since the last send job.
+  std::size_t delivered_count_ = 0;  // The jobs that precede receives_.
   std::deque<std::unique_ptr<QueuedReceive>> receives_;
   std::vector<std::unique_ptr<QueuedReceive>> free_receives_;
 

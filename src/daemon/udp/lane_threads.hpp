@@ -21,8 +21,8 @@ class LaneThreads {
   /// Runs one job, or returns false without having released `lock`. The owner has `lane_index` 0.
   using JobRunner = std::function<bool(Lock& lock, std::size_t lane_index)>;
 
-  /// `max_thread_count` includes the owner. Threads are allowed while the lanes are busy for over `max_utilization` of
-  /// the time.
+  /// `max_thread_count` includes the owner. Threads are allowed while the lanes together need over `max_utilization` of
+  /// one core.
   LaneThreads(std::size_t max_thread_count, double max_utilization, JobRunner run_job);
   ~LaneThreads() { stop(); }
   /// Waits for the running jobs, and ends the threads.
@@ -61,11 +61,8 @@ class LaneThreads {
 
   std::size_t max_thread_count_;
   double max_utilization_;
-  Duration excess_work_{};
-  TimePoint load_time_;
-  TimePoint owner_time_;
+  TimePoint owner_time_;  // Of the last set_owner_busy().
   TimePoint high_load_end_;
-  bool is_owner_busy_ = false;
   alignas(64) JobRunner run_job_;
   std::vector<std::jthread> threads_;
   std::condition_variable has_progress_;
@@ -74,6 +71,9 @@ class LaneThreads {
   alignas(64) std::mutex mutex_;  // Guards the members below.
   std::size_t awake_count_ = 0;   // Includes wake_request_count_.
   std::size_t wake_request_count_ = 0;
+  Duration excess_work_{};  // A leaky bucket, as of load_time_.
+  TimePoint load_time_;
+  bool is_owner_busy_ = false;
   bool is_stopping_ = false;
 };
 

@@ -17,7 +17,7 @@ constexpr std::size_t kMaxDefaultThreadCount = 4;
 class SocketNetwork final : public UdpNetwork, private DatagramSink, private PacketOffload {
  public:
   SocketNetwork(std::span<const PortEndpoints> ports, const UdpSettings& settings, std::size_t thread_count)
-      : settings_(settings), receive_keys_(ports.size()), lanes_(thread_count, settings.max_utilization) {
+      : settings_(settings), lanes_(thread_count, settings.max_utilization) {
     std::map<std::string, std::size_t> port_counts;
     for (const PortEndpoints& port : ports) ++port_counts[port.listen];
     for (const PortEndpoints& port : ports) ports_.push_back({.shares_socket = port_counts[port.listen] > 1});
@@ -38,8 +38,12 @@ class SocketNetwork final : public UdpNetwork, private DatagramSink, private Pac
   }
 
   void disconnect_port(PortIndex port) override {
-    if (const std::optional<PortAddresses> addresses = std::exchange(ports_[port].addresses, std::nullopt))
-      listeners_.at(addresses->listen).ports.erase(addresses->peer);
+    lanes_.pause_receiving();
+    if (const std::optional<PortAddresses> addresses = std::exchange(ports_[port].addresses, std::nullopt)) {
+      Listener& listener = listeners_.at(addresses->listen);
+      listener.ports.erase(addresses->peer);
+      if (listener.ports.empty()) listener.accepts_any_sender = false;
+    }
     ports_[port].route = {};
     ports_[port].is_unused = true;
   }
@@ -65,10 +69,7 @@ class SocketNetwork final : public UdpNetwork, private DatagramSink, private Pac
     return decryption_target_ != nullptr && decryption_target_->get_receive_key(port).key != nullptr;
   }
 
-  void add_port() override {
-    ports_.emplace_back();
-    receive_keys_.emplace_back();
-  }
+  void add_port() override { ports_.emplace_back(); }
 
   std::vector<int> get_descriptors() const override {
     std::vector<int> descriptors;
@@ -76,25 +77,23 @@ class SocketNetwork final : public UdpNetwork, private DatagramSink, private Pac
     return descriptors;
   }
 
-  OptionalTime get_wake_time() const override { return std::nullopt; }
+  OptionalTime get_wake_time() const override {
+    return lanes_.may_hold_datagrams() ? OptionalTime(TimePoint()) : std::nullopt;
+  }
 
   void set_decryption_target(DecryptionTarget& target) override { decryption_target_ = &target; }
 
   void receive_datagrams(const WallClock& wall_clock, const DatagramHandler& handler) override {
     lanes_.get_threads().set_owner_busy(true, TimePoint::clock::now());
-    update_receive_keys();
-    for (auto& entry : listeners_) {
-      Listener& listener = entry.second;
-      if (listener.ports.empty()) listener.accepts_any_sender = false;
-      const auto handle_item = [&](const ReceivedItem& item) {
-        if (!validate_address(listener.socket, item.origin, item.datagram)) deliver_item(item, handler);
-      };
-      counters_.ignored_datagrams +=
-          lanes_.drain_socket(listener, receive_keys_, kMaxReceiveCalls * std::tuple_size_v<ReceiveSlots>, wall_clock,
-                              std::ref(handle_item));
-      listener.socket.flush_datagrams();
-    }
-    // The handler adds ports, which must not happen during a drain.
+    update_context(wall_clock);
+    const auto handle_item = [&](const ReceivedItem& item) {
+      // A lane may have read the item before its port was disconnected.
+      if (item.origin.port && !ports_[*item.origin.port].addresses) return;
+      if (!validate_address(item.origin, item.datagram)) deliver_item(item, handler);
+    };
+    counters_.ignored_datagrams +=
+        lanes_.receive_datagrams(context_, kMaxReceiveCalls * std::tuple_size_v<ReceiveSlots>, std::ref(handle_item));
+    for (auto& [address, listener] : listeners_) listener.socket.flush_datagrams();
     for (const SocketAddress& sender : std::exchange(validated_senders_, {}))
       sender_handler_(sender, TimePoint::clock::now());
     lanes_.get_threads().set_owner_busy(false, TimePoint::clock::now());
@@ -121,18 +120,21 @@ class SocketNetwork final : public UdpNetwork, private DatagramSink, private Pac
     bool is_unused = false;
   };
 
+  /// The caller may change the result.
   Result<Listener*> open_listener(const SocketAddress& address) {
+    lanes_.pause_receiving();
     if (!listeners_.contains(address)) {
       ASSIGN_OR_RETURN(UdpSocket socket, UdpSocket::open(address, settings_, counters_));
       socket.enable_timestamps();
-      listeners_.emplace(address, Listener{std::move(socket)});
+      lanes_.add_listener(listeners_.emplace(address, Listener{std::move(socket)}).first->second);
     }
     return &listeners_.at(address);
   }
 
   /// Returns true if the datagram is not for a link.
-  bool validate_address(UdpSocket& socket, const DatagramOrigin& origin, ByteView datagram) {
+  bool validate_address(const DatagramOrigin& origin, ByteView datagram) {
     if (datagram.size() != AddressValidator::kPacketBytes) return false;
+    UdpSocket& socket = *origin.socket;
     const auto send_packet = [&](const AddressValidator::Packet& packet) {
       std::ranges::copy(packet, socket.append_datagram(origin.sender, packet.size(), origin.local_address).begin());
     };
@@ -177,13 +179,20 @@ class SocketNetwork final : public UdpNetwork, private DatagramSink, private Pac
 
   bool has_high_load() const override { return lanes_.has_high_load(); }
 
-  void update_receive_keys() {
-    if (decryption_target_ == nullptr) return;
-    for (PortIndex port = 0; port < ports_.size(); ++port) {
-      if (!ports_[port].receives_data) continue;
-      receive_keys_[port] = decryption_target_->get_receive_key(port);
-      ports_[port].receives_data = receive_keys_[port].key != nullptr;
+  void update_context(const WallClock& wall_clock) {
+    std::optional<ReceiveContext> changed;
+    if (context_->keys.size() != ports_.size() || context_->wall_clock.offset != wall_clock.offset) {
+      changed = {context_->keys, wall_clock};
+      changed->keys.resize(ports_.size());
     }
+    for (PortIndex port = 0; decryption_target_ != nullptr && port < ports_.size(); ++port) {
+      if (!ports_[port].receives_data) continue;
+      ReceiveKey key = decryption_target_->get_receive_key(port);
+      ports_[port].receives_data = key.key != nullptr;
+      if (!changed && key.key != context_->keys[port].key) changed = *context_;
+      if (changed) changed->keys[port] = std::move(key);
+    }
+    if (changed) context_ = std::make_shared<const ReceiveContext>(std::move(*changed));
   }
 
   void deliver_item(const ReceivedItem& item, const DatagramHandler& handler) {
@@ -199,7 +208,7 @@ class SocketNetwork final : public UdpNetwork, private DatagramSink, private Pac
       handler(index, item.datagram, origin.arrival, now);
     } else {
       decryption_target_->handle_decrypted_packets(
-          index, {*receive_keys_[index].key, item.runs, item.symbols, item.byte_count, origin.arrival}, now);
+          index, {*item.context.keys[index].key, item.runs, item.symbols, item.byte_count, origin.arrival}, now);
     }
   }
 
@@ -209,12 +218,12 @@ class SocketNetwork final : public UdpNetwork, private DatagramSink, private Pac
   std::map<SocketAddress, Listener> listeners_;
   std::vector<Port> ports_;
   DecryptionTarget* decryption_target_ = nullptr;
-  std::vector<ReceiveKey> receive_keys_;
+  std::shared_ptr<const ReceiveContext> context_ = std::make_shared<const ReceiveContext>();
   AddressValidator validator_;
   SenderHandler sender_handler_;
   std::set<SocketAddress> validated_senders_;
   bool allows_roaming_ = false;
-  LaneScheduler lanes_;  // Last, because its threads use the sockets.
+  mutable LaneScheduler lanes_;  // Last, because its threads use the sockets.
 };
 
 }  // namespace

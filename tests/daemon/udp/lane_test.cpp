@@ -144,7 +144,7 @@ class LaneTest : public testing::TestWithParam<UdpSettings> {
   }
 
   void receive_until(const std::function<bool()>& condition, const std::function<void(ByteView)>& handle_datagram) {
-    while (!condition() && poll(&input, 1, 60'000) > 0) {
+    while (!condition() && (network->get_wake_time() || poll(&input, 1, 60'000) > 0)) {
       network->receive_datagrams(
           read_wall_clock(), [&](PortIndex, ByteView datagram, TimePoint, TimePoint) { handle_datagram(datagram); });
     }
