@@ -60,14 +60,14 @@ def measure_relay(options: argparse.Namespace) -> str:
         totals = read_counters(relay) - first_counters
         if any(peer.poll() is not None for peer in peers):
             sys.exit("a peer has failed")
-        gigabytes = totals["symbols"] * SYMBOL_BYTES / 1e9
-        return (
-            f"cores={options.cores} gbit_per_s={8 * gigabytes / totals['seconds']:.1f} "
-            f"cpu_s_per_gb={totals['cpu_seconds'] / gigabytes:.2f} "
-            f"busy_cores={totals['cpu_seconds'] / totals['seconds']:.2f} "
-            f"packets_per_symbol={totals['packets'] / totals['symbols']:.2f} "
-            f"max_rss_mib={relay.get_report()['process']['max_resident_bytes'] >> 20}"
-        )
+        max_resident_bytes = relay.get_report()["process"]["max_resident_bytes"]
+    gigabytes = totals["symbols"] * SYMBOL_BYTES / 1e9
+    return (
+        f"cores={options.cores} gbit_per_s={8 * gigabytes / totals['seconds']:.1f} "
+        f"cpu_s_per_gb={totals['cpu_seconds'] / gigabytes:.2f} "
+        f"busy_cores={totals['cpu_seconds'] / totals['seconds']:.2f} "
+        f"packets_per_symbol={totals['packets'] / totals['symbols']:.2f} max_rss_mib={max_resident_bytes >> 20}"
+    )
 
 
 def main() -> None:

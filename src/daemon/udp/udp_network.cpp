@@ -94,6 +94,7 @@ class SocketNetwork final : public UdpNetwork, private DatagramSink, private Pac
     counters_.ignored_datagrams +=
         lanes_.receive_datagrams(context_, kMaxReceiveCalls * std::tuple_size_v<ReceiveSlots>, std::ref(handle_item));
     for (auto& [address, listener] : listeners_) listener.socket.flush_datagrams();
+    // The handler adds ports, which must not happen during a delivery.
     for (const SocketAddress& sender : std::exchange(validated_senders_, {}))
       sender_handler_(sender, TimePoint::clock::now());
     lanes_.get_threads().set_owner_busy(false, TimePoint::clock::now());

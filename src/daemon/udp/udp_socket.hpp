@@ -21,8 +21,8 @@ struct UdpSettings {
   bool use_offload = true;
   /// The lanes, which include the node's thread. The default is one for each core, up to four.
   std::optional<std::size_t> thread_count;
-  /// Further threads waste CPU time, so they run only to keep the node's busy time at this fraction
-  /// (journal/relay-shards.md). 0 runs them for every long burst.
+  /// Further threads waste CPU time, so they run only while the node needs more than this fraction of a core
+  /// (journal/independent-lanes.md). 0 runs them for every long burst.
   double max_utilization = 0.9;
 };
 

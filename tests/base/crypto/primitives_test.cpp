@@ -127,10 +127,30 @@ TEST_P(PacketCipherTest, AgreesWithPortableBackendForRandomKeysAndLongAssociated
   }
 }
 
-TEST_P(PacketCipherTest, RejectsEveryModification) {
-  const auto cipher = make_packet_cipher({{1}, {2}}, GetParam());
-  Bytes associated = make_random_bytes(12, 1);
-  Bytes output(100);
+TEST_P(PacketCipherTest, AgreesWithPortableBackendForEveryHeaderAndSymbolSizeInPlace) {
+  const PacketKey key{{1, 2, 3}, {4, 5, 6}};
+  const auto cipher = make_packet_cipher(key, GetParam());
+  const auto reference = make_packet_cipher(key, CipherBackend::Portable);
+  for (std::size_t symbol_bytes = 0; symbol_bytes <= 9216; symbol_bytes += 32) {
+    const Bytes symbol = make_random_bytes(symbol_bytes, symbol_bytes);
+    for (std::size_t size = 31; size <= 49; ++size) {
+      const Bytes header = make_random_bytes(size, size);
+      Bytes buffer = header;
+      buffer.resize(size + kPacketTagBytes);
+      cipher->seal(kSecondNonceBit | size, symbol, ByteView(buffer).first(size), buffer.data());
+      ASSERT_EQ(buffer, seal_packet(*reference, kSecondNonceBit | size, symbol, header)) << symbol_bytes << " " << size;
+      ASSERT_TRUE(cipher->open(kSecondNonceBit | size, symbol, buffer, buffer.data()));
+      buffer.resize(size);
+      ASSERT_EQ(buffer, header);
+    }
+  }
+}
+
+void expect_rejection_of_every_modification(CipherBackend backend, std::size_t associated_bytes,
+                                            std::size_t text_bytes) {
+  const auto cipher = make_packet_cipher({{1}, {2}}, backend);
+  Bytes associated = make_random_bytes(associated_bytes, 1);
+  Bytes output(text_bytes);
   Bytes sealed = seal_packet(*cipher, 7, associated, output);
   for (Bytes* input : {&associated, &sealed}) {
     for (std::size_t bit = 0; bit < input->size() * 8; ++bit) {
@@ -143,8 +163,13 @@ TEST_P(PacketCipherTest, RejectsEveryModification) {
     ASSERT_FALSE(cipher->open(7, associated, ByteView(sealed).first(size), output.data())) << size;
   }
   for (int bit = 0; bit < 64; ++bit) ASSERT_FALSE(cipher->open(7 ^ (1ULL << bit), associated, sealed, output.data()));
-  EXPECT_FALSE(make_packet_cipher({{9}, {2}}, GetParam())->open(7, associated, sealed, output.data()));
+  EXPECT_FALSE(make_packet_cipher({{9}, {2}}, backend)->open(7, associated, sealed, output.data()));
   EXPECT_TRUE(cipher->open(7, associated, sealed, output.data()));
+}
+
+TEST_P(PacketCipherTest, RejectsEveryModification) {
+  expect_rejection_of_every_modification(GetParam(), 12, 100);
+  expect_rejection_of_every_modification(GetParam(), 1408, 43);
 }
 
 }  // namespace

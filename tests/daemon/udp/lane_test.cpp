@@ -200,6 +200,39 @@ TEST_P(LaneTest, AcceptsTheSamePacketsDespiteCorruptionReplaysAndKeyUpdates) {
   EXPECT_LT(actual.run_count, actual.decrypted_count * 2 / 3);
 }
 
+TEST_P(LaneTest, LosesNoPacketWhilePortsChangeDuringABurst) {
+  PacketRecorder recorder;
+  network->set_decryption_target(recorder);
+  SocketAddress listen = *SocketAddress::parse("127.0.0.1:1");
+  listen.storage.sin6_port = 0;
+  // Port 0 must then know its peer, because its socket no longer takes any sender.
+  ASSERT_TRUE(network->connect_port(0, {listen, get_bound_address(network->get_descriptors()[1])}));
+  for (PortIndex port = 2; network->get_counters().sent_datagrams < kTotalPackets;) {
+    source.send_burst(burst_handoffs, network->get_sink({}));
+    network->flush_datagrams();
+    const auto change_ports_until_complete = [&] {
+      network->add_port();
+      EXPECT_TRUE(network->connect_port(port, {listen, *SocketAddress::parse("127.0.0.3:1")}));
+      network->disconnect_port(port++);
+      return recorder.datagram_count >= network->get_counters().sent_datagrams;
+    };
+    receive_until(change_ports_until_complete, [&](ByteView datagram) { recorder.handle_datagram(datagram); });
+  }
+  ASSERT_EQ(recorder.accepted.size(), network->get_counters().sent_datagrams);
+  EXPECT_TRUE(std::ranges::is_sorted(recorder.accepted));
+}
+
+TEST_P(LaneTest, NeedsNoTimerOnceALargeBurstHasEnded) {
+  source.send_burst(burst_handoffs, network->get_sink({}));
+  network->flush_datagrams();
+  receive_datagrams(network->get_counters().sent_datagrams);
+  for (const TimePoint end = TimePoint::clock::now() + 60s; network->get_wake_time();
+       std::this_thread::sleep_for(1ms)) {
+    ASSERT_LT(TimePoint::clock::now(), end);
+    network->receive_datagrams(read_wall_clock(), nullptr);
+  }
+}
+
 TEST_P(LaneTest, KeepsItsAddressToItselfAfterALargeBurst) {
   source.send_burst(4 * kMaxBurstHandoffs, network->get_sink({}));
   source.overwrite_sent_symbols();

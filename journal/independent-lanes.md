@@ -1,0 +1,1 @@
+# Lanes that run between the node's steps
