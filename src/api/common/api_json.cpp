@@ -58,6 +58,8 @@ Json make_transfer_json(const TransferStatus& status, const std::string& wait_re
           {"manifest_hash", to_hex(status.manifest_hash)},
           {"accepted_time", format_timestamp(status.accepted_time)},
           {"deadline", status.deadline ? Json(format_timestamp(*status.deadline)) : Json()},
+          {"is_evictable", status.removal.is_evictable},
+          {"expire", to_text_or_null(format_expiry(status.removal))},
           {"finished_time", status.finished_time ? Json(format_timestamp(*status.finished_time)) : Json()},
           {"product", to_text_or_null(status.product.id)},
           {"product_file_count", status.product.file_count},
@@ -80,6 +82,9 @@ TransferReport get_transfer_report(const Json& json) {
     status.finished_time = parse_timestamp(time).value();
   if (const Json time = json.value("deadline", Json()); !time.is_null())
     status.deadline = parse_timestamp(time).value();
+  if (const Json expiry = json.value("expire", Json()); !expiry.is_null())
+    status.removal = parse_expiry(expiry).value();
+  status.removal.is_evictable = json.value("is_evictable", false);
   status.product = {get_text_or_empty(json.value("product", Json())),
                     json.value("product_file_count", std::uint64_t{0})};
   return {std::move(status), get_text_or_empty(json.at("wait_reason"))};
