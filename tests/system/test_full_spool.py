@@ -46,6 +46,12 @@ def format_time(delay_s: float) -> str:
     return (datetime.now(UTC) + timedelta(seconds=delay_s)).isoformat()
 
 
+def wait_for_ground_clock(source: Node) -> None:
+    """Only then does the node refuse the time ahead of the tenant."""
+    target = "/v1/transfers?tenant=unknown&expire=2020-01-01T00:00:00Z"
+    wait_until(lambda: "has passed" in source.send_request("POST", target, "x").text)
+
+
 def test_eviction_without_contact_reaches_the_sender_the_catalog_and_the_page(
     fleet: LocalFleet, browser: Browser
 ) -> None:
@@ -109,6 +115,11 @@ def test_full_volume_evicts_only_for_a_file_of_known_size_that_then_fits(fleet: 
         send_file(fleet, file_id, 9_000_000, *EVICTABLE)
     assert "volume is full" in send_file(fleet, "huge", 25_000_000, exit_code=3).stderr
     source.send_files("--exec", "--", "head", "-c", "8000000", "/dev/zero", exit_code=3)
+    assert source.process
+    foreign_path = Path(f"/proc/{source.process.pid}/root{volume}/foreign")
+    foreign_path.write_bytes(bytes(8_000_000))
+    source.send_files("--exec", "--", "echo", exit_code=3)
+    foreign_path.unlink()
     assert set(get_states(source).values()) == {"queued"}
     send_file(fleet, "alert", 8_000_000)
     fleet.start_nodes()
@@ -132,8 +143,7 @@ def test_duration_expires_without_contact_and_a_wrong_clock_expires_nothing(flee
     assert time.monotonic() - start_time >= 2 and source.get_report()["spool"]["used_bytes"] == 2000
 
     fleet.start_nodes()
-    probe = f"/v1/transfers?tenant={TENANT}&expire=2020-01-01T00:00:00Z"
-    wait_until(lambda: "has passed" in source.send_request("POST", probe, "x").text)  # The ground's clock is known.
+    wait_for_ground_clock(source)
     wait_until(lambda: get_states(source)["short"] == "expired")
     assert [get_states(source)[file_id] for file_id in ("long", "timed")] == ["paused", "paused"]
 
@@ -141,11 +151,30 @@ def test_duration_expires_without_contact_and_a_wrong_clock_expires_nothing(flee
 def test_time_expires_after_the_contact_has_ended(fleet: LocalFleet) -> None:
     source = add_source(fleet)
     fleet.start_nodes()
-    send_file(fleet, "first", 1000, "--wait")
+    wait_for_ground_clock(source)
     assert "has passed" in send_file(fleet, "past", 1000, "--expire", format_time(-60), exit_code=2).stderr
     fleet.nodes["station"].stop()
     send_file(fleet, "timed", 1000, "--expire", format_time(5))
     wait_until(lambda: get_states(source)["timed"] == "cancelling")
+
+
+def test_duration_passes_while_the_node_is_stopped(fleet: LocalFleet) -> None:
+    source = add_source(fleet)
+    for node in fleet.nodes.values():
+        node.settings["mtu"] = 576
+    source.settings["transmit_start"] = 4e9
+    fleet.start_nodes()
+    wait_for_ground_clock(source)
+    name = "/".join(["n" * 255] * 4)
+    for file_id, duration in ("short", "1h"), ("long", "3h"):
+        send_file(fleet, file_id, 1000, "--expire", duration, "--name", name)
+    for node in fleet.nodes.values():
+        node.stop()
+        node.environment = make_clock_environment("+2h")
+    fleet.start_nodes()
+    wait_until(lambda: get_states(source)["short"] == "expired")
+    assert get_states(source)["long"] == "queued"
+    assert run_sql(fleet, "SELECT name FROM files WHERE reason = 'expired'") == [name]
 
 
 @pytest.mark.parametrize("query", ["expire=48", "expire=", "expire=-1h", "expire=2027-03-01", "evictable=maybe"])

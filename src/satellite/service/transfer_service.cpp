@@ -130,16 +130,14 @@ Result<AcceptedFile> TransferService::stream_upload(FileUpload& upload) {
 Result<SubmitResponse> TransferService::submit_file(const SubmitRequest& request, ContentReader& contents) {
   RETURN_IF_ERROR(validate_product_metadata(request.metadata));
   RETURN_IF_ERROR(check_replacement_name(node_.get_spool(), request));
-  // A mistyped time must not cost a moved file. A repeated submission gets the state of its file instead.
-  if (const std::optional<WallTime> time = request.removal.expiry_time) {
-    RETURN_IF_ERROR(tasks_.await_result<void>([&](TimePoint now) -> Result<> {
-      const Sender& sender = node_.get_sender();
-      if (!sender.has_passed(*time, now) || sender.get_status({request.tenant, request.file_id.value_or("")}))
-        return {};
-      return make_error(ErrorCode::InvalidArgument, "expire is {}, which has passed", format_expiry(request.removal));
-    }));
-  }
-  return upload_file(request, contents);
+  if (!request.removal.has_expiry()) return upload_file(request, contents);
+  SubmitRequest resolved = request;
+  ASSIGN_OR_RETURN(resolved.removal, tasks_.await_result<RemovalTerms>([&](TimePoint now) {
+    const Sender& sender = node_.get_sender();
+    const bool is_repeated = sender.get_status({request.tenant, request.file_id.value_or("")}).has_value();
+    return is_repeated ? request.removal : sender.resolve_expiry(request.removal, now);
+  }));
+  return upload_file(resolved, contents);
 }
 
 Result<SubmitResponse> TransferService::upload_file(const SubmitRequest& request, ContentReader& contents) {

@@ -40,7 +40,7 @@ class UploadWriter final : public SpoolWriter {
 
   /// Selects a rename, a reflink or a copy, and reserves the blocks that this needs. `file` may be null.
   Result<> prepare_content(ImportableFile* file) {
-    if (file == nullptr) return reserve_volume_space(reserved_bytes_, right_);
+    if (file == nullptr) return reserve_volume_space(reserved_bytes_, is_size_known_ ? right_ : EvictionRight());
     // The copy of a small file costs less than a further sync.
     if (reserved_bytes_ >= kWriteChunkBytes) {
       if (prepare_move(*file)) return {};

@@ -25,6 +25,18 @@ OptionalTime ExpirySchedule::get_wake_time() const {
   return get_earliest(find_next_expiry_time(), lifetimes_.empty() ? OptionalTime() : lifetimes_.begin()->first.first);
 }
 
+Result<RemovalTerms> ExpirySchedule::resolve_expiry(RemovalTerms terms, TimePoint now) const {
+  // A mistyped time must not cost a moved file.
+  if (terms.expiry_time && convert_time(*terms.expiry_time).value_or(TimePoint::max()) <= now)
+    return make_error(ErrorCode::InvalidArgument, "expire is {}, which has passed", format_expiry(terms));
+  if (terms.lifetime && context_.ground_clock) {
+    constexpr Duration kMaxReplyDelay = 2min;
+    const WallClock later_clock{std::max(context_.settings.wall_clock.offset, context_.ground_clock->offset)};
+    terms.expiry_time = later_clock.to_wall_time(now) + *terms.lifetime + kMaxReplyDelay;
+  }
+  return terms;
+}
+
 OptionalTime ExpirySchedule::find_next_expiry_time() const {
   return expiry_times_.empty() ? std::nullopt : convert_time(expiry_times_.begin()->first.first);
 }

@@ -17,10 +17,12 @@ class ExpirySchedule {
   /// Removes and returns an expired transfer, or returns null.
   Transfer* take_expired_transfer(TimePoint now);
   [[nodiscard]] OptionalTime get_wake_time() const;
-  /// Returns when both clocks reach `time`, or nullopt while the ground's is unknown.
-  [[nodiscard]] OptionalTime convert_time(WallTime time) const;
+  /// See Sender::resolve_expiry().
+  [[nodiscard]] Result<RemovalTerms> resolve_expiry(RemovalTerms terms, TimePoint now) const;
 
  private:
+  /// Returns when both clocks reach `time`, or nullopt while the ground's is unknown.
+  [[nodiscard]] OptionalTime convert_time(WallTime time) const;
   [[nodiscard]] OptionalTime find_next_expiry_time() const;
 
   const SendContext& context_;

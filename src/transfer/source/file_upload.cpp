@@ -72,6 +72,8 @@ Result<AcceptedFile> FileUpload::accept_file(const std::function<WallTime()>& re
   record_.size = manifest.segmentation.file_size;
   // The time is part of a stream's ID, so it must have the same precision after a restart.
   record_.status.update_time = record_.accept_time = std::chrono::floor<std::chrono::microseconds>(read_clock());
+  if (RemovalTerms& terms = record_.removal; terms.lifetime && terms.expiry_time)
+    *terms.expiry_time += std::max<Duration>(record_.accept_time - start_time_, 0s);
   Result<AcceptedFile> file = commit_file(manifest);
   if (file) admission_.handle_accepted(record_.key);
   if (file && observer_) observer_->on_accepted(record_.size);

@@ -37,6 +37,7 @@ class FileUpload {
   std::unique_ptr<UploadObserver> observer_;  ///< May be null. It outlives `writer_`.
   SpoolRecord record_;
   FileMetadata metadata_;
+  WallTime start_time_;
   std::optional<SpoolRecord> known_record_;   ///< What the spool had for the key at the start.
   std::uint64_t streaming_id_ = 0;            ///< 0 if no segment may leave before the acceptance.
   std::unique_ptr<SpoolWriter> writer_;       ///< Null if the spool already holds a copy.

@@ -78,6 +78,7 @@ Result<FileUpload> Intake::start_upload(const SubmitRequest& request, ContentRea
                     .origin = request.origin,
                     .removal = request.removal};
   upload.metadata_ = request.metadata;
+  upload.start_time_ = now;
   ASSIGN_OR_RETURN(upload.known_record_, spool_.find_record(key));
   const std::optional<SpoolRecord>& known = upload.known_record_;
   // The replacement of a damaged copy stays ahead of the markers that wait for it.

@@ -255,8 +255,8 @@ class SpoolSender final : public Sender, private TransferListener {
   std::string take_key_announcement() override { return std::exchange(context_.received_key_announcement, {}); }
   void send_key_announcement(const std::string& document) override { context_.unsent_key_announcement = document; }
   void set_wall_clock(WallClock wall_clock) override { context_.settings.wall_clock = wall_clock; }
-  [[nodiscard]] bool has_passed(WallTime time, TimePoint now) const override {
-    return expiries_.convert_time(time).value_or(TimePoint::max()) <= now;
+  [[nodiscard]] Result<RemovalTerms> resolve_expiry(RemovalTerms terms, TimePoint now) const override {
+    return expiries_.resolve_expiry(terms, now);
   }
   void set_path_available(bool is_available, TimePoint now) override {
     exchange_.set_path_available(is_available, now);

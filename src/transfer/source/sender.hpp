@@ -120,8 +120,9 @@ class Sender : public FlowSource {
   /// Adds `document` to the next query.
   virtual void send_key_announcement(const std::string& document) = 0;
   virtual void set_wall_clock(WallClock wall_clock) = 0;
-  /// Returns whether `time` has passed on both this node's clock and the ground's.
-  [[nodiscard]] virtual bool has_passed(WallTime time, TimePoint now) const = 0;
+  /// For a new submission. Refuses an expiry time that has passed, and adds one to a lifetime if the ground's clock is
+  /// known, so that a restart does not prolong it.
+  [[nodiscard]] virtual Result<RemovalTerms> resolve_expiry(RemovalTerms terms, TimePoint now) const = 0;
   /// Initially false. Without a path, the sender makes no request. Cheap if the value is unchanged.
   virtual void set_path_available(bool is_available, TimePoint now) = 0;
 

@@ -126,6 +126,21 @@ TEST_F(RemovalTest, ExpiryTimeWaitsForTheLaterOfBothClocks) {
   }
 }
 
+TEST_F(RemovalTest, LifetimeSurvivesARestartIfTheGroundHasDatedIt) {
+  network_.settings.sender.wall_clock = {-1000h};
+  network_.restart_source();
+  network_.run_for(1s);
+  set_contact(false);
+  const TestFile file =
+      network_.submit_file({.removal = network_.get_sender().resolve_expiry({.lifetime = 1h}, network_.now).value()});
+  network_.settings.sender.wall_clock = {};
+  network_.now += 59min;
+  network_.restart_source();
+  network_.run_for(1min);
+  EXPECT_EQ(network_.sources[0].spool->get_usage().used_bytes, file.size);
+  EXPECT_EQ(network_.run_until_final(file, 3min), Expired);
+}
+
 TEST_F(RemovalTest, ExpiryTimeWaitsUntilTheGroundsClockIsKnown) {
   set_contact(false);
   const TestFile file = network_.submit_file({.removal = {.expiry_time = get_wall_time() + 1s}});
