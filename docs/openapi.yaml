@@ -16,7 +16,8 @@ paths:
         "Expect: 100-continue", a refusal arrives before the body is sent. The body is the whole file, so Content-Range,
         a compression header, multipart/form-data, a wrong Content-MD5 or invalid product metadata gives status 400.
         A file ID whose transfer is
-        cancelling, cancelled or conflict gives status 409. After status 503 the spool may hold the file, so repeat it
+        cancelling, cancelled, evicted, expired or conflict gives status 409.
+        After status 503 the spool may hold the file, so repeat it
         with the same file_id.
       parameters:
         - { name: tenant, in: query, required: true, schema: { type: string } }
@@ -37,6 +38,14 @@ paths:
           in: query
           description: Instead of `deadline_s`. At most 365 days ahead. A file whose deadline has passed is still delivered.
           schema: { type: string, format: date-time }
+        - name: evictable
+          in: query
+          description: A full spool may delete the file for one of the same tenant with a higher priority.
+          schema: { type: boolean, default: false }
+        - name: expire
+          in: query
+          description: A duration with the unit s, m, h or d, or a time with a zone. An undelivered file is then deleted.
+          schema: { type: string, examples: [48h, "2027-03-01T12:00:00Z"] }
         - name: descriptor
           in: query
           description: The contents are those of an attached file descriptor, and a body of one byte confirms them.
@@ -335,7 +344,8 @@ paths:
             - time_ms: the node's Unix time in milliseconds.
             - policy_hash: covers the published settings and revocations.
             - ca_step, ca_id: as in FleetNode, but ca_id is never null.
-            - tenants: the terms in effect, with tenant, domain, weight, min_rate_mbps and spool_quota_bytes.
+            - tenants: the terms in effect, with tenant, domain, weight, min_rate_mbps, spool_quota_bytes and
+              spool_reserve_bytes.
             - settings: tenant, domain, field, value (null if withdrawn), version, signer and is_overridden.
             - revoked: id and name.
             - nodes: id, name, port_count and domain of this node and, on a ground node, of each announced node.
@@ -734,7 +744,8 @@ components:
     Priority: { enum: [bulk, normal, urgent], default: normal }
     State:
       description: The last four are final. Only a new submission of the file ID returns an acknowledged or failed transfer to queued.
-      enum: [queued, sending, awaiting_receipt, paused, cancelling, acknowledged, cancelled, conflict, failed]
+      enum: [queued, sending, awaiting_receipt, paused, cancelling, acknowledged, cancelled, conflict, failed,
+             evicted, expired]
     Release:
       description: A manifest, as docs/receiving.md describes it.
       type: object
@@ -932,6 +943,8 @@ components:
         manifest_hash: { type: string, description: The hash that the receipt signs. }
         accepted_time: { type: string, format: date-time }
         deadline: { type: [string, "null"], format: date-time }
+        is_evictable: { type: boolean }
+        expire: { type: [string, "null"], description: As the parameter of the submission. }
         finished_time: { type: [string, "null"], format: date-time }
         failure_reason: { type: [string, "null"] }
         product: { type: [string, "null"] }

@@ -82,9 +82,8 @@ def test_eviction_without_contact_reaches_the_sender_the_catalog_and_the_page(
     status = json.loads(ground.run_client("status", "--json", f"{TENANT}/old").stdout)
     assert [status[key] for key in ("state", "name", "size_bytes")] == ["evicted", "old.tif", 3_000_000]
     with serve_page(ground.socket_path) as url:
-        browser.driver.get(url)
-        wait_until(lambda: browser.driver.find_element("id", "search-text").is_displayed())
-        browser.fill_field("#search-text", "old")
+        browser.load_page(url)
+        browser.fill_field("#search-text", "old\n")
         browser.wait_for_text("transfers", "Evicted")
 
 

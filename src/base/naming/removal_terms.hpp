@@ -9,8 +9,8 @@
 namespace crossflow {
 
 struct RemovalTerms {
-  bool is_evictable = false;         ///< For a file of the same tenant with a higher priority.
-  std::optional<Duration> lifetime;  ///< From the acceptance, or from the node's last start.
+  bool is_evictable = false;            ///< For a file of the same tenant with a higher priority.
+  std::optional<Duration> lifetime;     ///< From the acceptance, or from the node's last start.
   std::optional<WallTime> expiry_time;  ///< The earlier of the two applies.
 
   [[nodiscard]] bool has_expiry() const { return lifetime || expiry_time; }
