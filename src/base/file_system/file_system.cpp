@@ -1,8 +1,16 @@
 #include "base/file_system/file_system.hpp"
 
+#include <sys/mman.h>
+
 #include "base/file_system/atomic_file_writer.hpp"
 
 namespace crossflow {
+
+AlignedBuffer::AlignedBuffer(std::size_t size, PageSize page_size)
+    : bytes_(nullptr, {static_cast<std::align_val_t>(page_size)}), size_(size) {
+  bytes_.reset(static_cast<std::uint8_t*>(::operator new(size, bytes_.get_deleter().alignment)));
+  if (page_size == PageSize::Huge) ::madvise(bytes_.get(), size, MADV_HUGEPAGE);  // A hint, so a failure is harmless.
+}
 
 Result<> File::erase_range(std::uint64_t offset, std::uint64_t length) {
   ASSIGN_OR_RETURN(const std::uint64_t size, get_size());

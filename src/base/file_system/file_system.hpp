@@ -20,16 +20,19 @@ class AlignedBuffer {
  public:
   static constexpr std::size_t kAlignment = 4096;
 
-  explicit AlignedBuffer(std::size_t size)
-      : blocks_(std::make_unique_for_overwrite<Block[]>((size + kAlignment - 1) / kAlignment)), size_(size) {}
-  [[nodiscard]] MutableByteView get_bytes() const { return {reinterpret_cast<std::uint8_t*>(blocks_.get()), size_}; }
+  /// The kernel pins each page of a direct transfer, which is cheaper for huge pages (journal/node-speed.md).
+  enum class PageSize : std::size_t { Small = kAlignment, Huge = 2 << 20 };
+
+  explicit AlignedBuffer(std::size_t size, PageSize page_size = PageSize::Small);
+  [[nodiscard]] MutableByteView get_bytes() const { return {bytes_.get(), size_}; }
 
  private:
-  struct alignas(kAlignment) Block {
-    std::uint8_t bytes[kAlignment];
+  struct Deleter {
+    std::align_val_t alignment;
+    void operator()(std::uint8_t* bytes) const { ::operator delete(bytes, alignment); }
   };
 
-  std::unique_ptr<Block[]> blocks_;
+  std::unique_ptr<std::uint8_t, Deleter> bytes_;
   std::size_t size_;
 };
 

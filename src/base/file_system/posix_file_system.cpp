@@ -2,7 +2,6 @@
 #include <fcntl.h>
 #include <linux/magic.h>
 #include <sys/file.h>
-#include <sys/mman.h>
 #include <sys/stat.h>
 #include <sys/statvfs.h>
 #include <sys/vfs.h>
@@ -32,10 +31,8 @@ constexpr std::size_t kTransferBufferBytes = 2 << 20;
 constexpr std::size_t kCachedTransferBytes = 256 << 10;
 /// Smaller transfers use the page cache, so that they do not wait for the device (journal/storage-io.md).
 constexpr std::size_t kMinDirectBytes = 512 << 10;
-/// The kernel pins each page of a direct transfer, which is cheaper for one huge page (journal/node-speed.md). Only a
-/// thread that has made this many direct transfers allocates one.
+/// Only a thread that has made this many direct transfers allocates a huge page.
 constexpr std::uint64_t kTransfersBeforeHugePage = 32;
-constexpr std::size_t kHugePageBytes = 2 << 20;
 
 ErrorCode to_error_code(int error_number) {
   if (error_number == ENOENT) return ErrorCode::NotFound;
@@ -48,26 +45,15 @@ tl::unexpected<Error> make_system_error(std::string_view action, const std::stri
   return make_errno_error(to_error_code(errno), "cannot {} {}", action, path);
 }
 
-template <std::size_t Alignment>
-struct alignas(Alignment) TransferBuffer {
-  std::uint8_t bytes[kTransferBufferBytes];
-};
-
-auto allocate_huge_page_buffer() {
-  auto buffer = std::make_unique_for_overwrite<TransferBuffer<kHugePageBytes>>();
-  ::madvise(buffer.get(), kHugePageBytes, MADV_HUGEPAGE);  // Only a hint, so a failure is harmless.
-  return buffer;
-}
-
 /// Returns this thread's aligned buffer, through which scattered symbols become one system call.
 MutableByteView get_transfer_buffer(bool is_direct) {
   thread_local std::uint64_t direct_transfer_count = 0;
   if (is_direct && ++direct_transfer_count > kTransfersBeforeHugePage) {
-    thread_local const auto huge_page_buffer = allocate_huge_page_buffer();
-    return huge_page_buffer->bytes;
+    thread_local const AlignedBuffer huge_page_buffer(kTransferBufferBytes, AlignedBuffer::PageSize::Huge);
+    return huge_page_buffer.get_bytes();
   }
-  thread_local const auto buffer = std::make_unique_for_overwrite<TransferBuffer<kBlockBytes>>();
-  return MutableByteView(buffer->bytes).first(is_direct ? kTransferBufferBytes : kCachedTransferBytes);
+  thread_local const AlignedBuffer buffer(kTransferBufferBytes);
+  return buffer.get_bytes().first(is_direct ? kTransferBufferBytes : kCachedTransferBytes);
 }
 
 /// Returns whether a direct transfer can use the caller's buffer.

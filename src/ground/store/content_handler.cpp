@@ -25,9 +25,9 @@ class DefaultContentHandler final : public ContentHandler {
       ASSIGN_OR_RETURN(const Digest sha256, compute_file_sha256(file, range.offset, range.size));
       return sha256 == range.sha256;
     }
-    constexpr std::uint64_t kChunkBytes = 1 << 20;
+    constexpr std::uint64_t kChunkBytes = 2 << 20;
     // A new buffer would cost a page fault for each of its pages.
-    thread_local const AlignedBuffer buffer(kChunkBytes);
+    thread_local const AlignedBuffer buffer(kChunkBytes, AlignedBuffer::PageSize::Huge);
     std::uint64_t checksum = 0;
     for (std::uint64_t offset = 0; offset < range.size; offset += kChunkBytes) {
       const MutableByteView chunk = buffer.get_bytes().first(std::min(kChunkBytes, range.size - offset));
