@@ -210,9 +210,9 @@ OptionalTime PortSet::get_wake_time() const {
   return wake_time;
 }
 
-// A backhaul, and a link with a congestion window, send short bursts because other traffic shares their queues.
+// A station, and a link with a congestion window, send short bursts because other traffic shares their queues.
 bool PortSet::tolerates_late_steps() const {
-  return role_ == Role::Satellite &&
+  return role_ != Role::Station &&
          std::ranges::none_of(ports_, [](const Port& port) { return port.link.get_status().has_paced_window; });
 }
 
