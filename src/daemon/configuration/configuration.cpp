@@ -231,12 +231,17 @@ void read_named_watches(ConfigurationTable& watches, NodeConfiguration& configur
 }
 
 /// The sender takes an overflow for congestion, so the buffer outlasts a pause of this node (journal/byte-cost.md).
-ByteCount get_default_socket_buffer_bytes(const NodeSettings& settings) {
+ByteCount get_default_socket_buffer_bytes(const NodeConfiguration& configuration) {
   constexpr Duration kBufferTime = 20ms;
   constexpr ByteCount kMaxDefaultBytes = 64 << 20;
-  ByteCount byte_count = std::max<ByteCount>(UdpSettings().buffer_bytes, settings.backhaul.rate * kBufferTime);
-  for (const PortSettings& port : settings.ports)
-    byte_count = std::max<ByteCount>(byte_count, port.receive_rate * kBufferTime);
+  ByteCount byte_count = std::max<ByteCount>(UdpSettings().buffer_bytes, configuration.node.backhaul.rate * kBufferTime);
+  std::map<std::string, ByteCount> byte_counts;  // By listen address.
+  for (std::size_t port = 0; port < configuration.node.ports.size(); ++port) {
+    ByteCount socket_bytes = configuration.node.ports[port].receive_rate * kBufferTime;
+    if (port < configuration.port_endpoints.size())  // An emulated port has no endpoints.
+      socket_bytes = byte_counts[configuration.port_endpoints[port].listen] += socket_bytes;
+    byte_count = std::max(byte_count, socket_bytes);
+  }
   return std::min(byte_count, kMaxDefaultBytes);
 }
 
@@ -265,7 +270,7 @@ void read_root(ConfigurationTable& root, NodeConfiguration& configuration, Netwo
 
   driver.read_settings(root, configuration);
   udp.buffer_bytes = static_cast<int>(root.get_integer("socket_buffer_bytes", 64 << 10, 512 << 20)
-                                          .value_or(get_default_socket_buffer_bytes(configuration.node)));
+                                          .value_or(get_default_socket_buffer_bytes(configuration)));
   read_api(root, configuration);
   for (const std::string& path : root.get_strings("protected_paths").value_or(std::vector<std::string>()))
     configuration.protected_paths.push_back(root.resolve_path(path));
