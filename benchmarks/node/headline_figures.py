@@ -19,10 +19,15 @@ CASES = {
     "quic_four_connections": "compare_peers.py --cases quic_four_connections --scale 0.5",
     "relay_four_cores": "chain_rates.py --cases relay --file-bytes 500000000 --relay-cores 4",
     "relay_one_core": "chain_rates.py --cases relay --file-bytes 250000000 --relay-cores 1",
+    "ground_directory": "../store/store_targets.py --cases directory:16:1e9 --mtu 1500 --rate-mbps 64000",
+    "ground_s3": "../store/store_targets.py --cases s3:16:500e6 --mtu 1500 --rate-mbps 32000",
+    # The rate of one ground node in the full-size run.
+    "ground_s3_slow": "../store/store_targets.py --cases s3:16:50e6 --mtu 1500 --rate-mbps 550 --source-count 16",
     "small_files": "node_targets.py --cases small_files",
     "idle": "node_targets.py --cases idle",
 }
-FIELDS = ["gbit_per_s", "cpu_s_per_gb", "files_per_s", "cores", "acceptance_seconds", "cpu_seconds"]
+FIELDS = ["gbit_per_s", "cpu_s_per_gb", "ground_cpu_s_per_gb", "files_per_s", "cores", "acceptance_seconds",
+          "cpu_seconds"]
 
 
 def measure_sha256_seconds_per_gb() -> float:
@@ -48,14 +53,14 @@ def summarize_case(name: str, output: str) -> str:
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--cases", nargs="+", choices=CASES, default=list(CASES))
-    parser.add_argument("--ram-directory", default="/dev/shm", help="for large files; needs 12 GB")
+    parser.add_argument("--ram-directory", default="/dev/shm", help="for large files; needs 48 GB")
     options = parser.parse_args()
     has_failure = False
     for name in options.cases:
         script, *arguments = CASES[name].split()
         if script != "node_targets.py":  # Small files are synced to the disk of $TMPDIR.
             arguments += ["--directory", options.ram_directory]
-        command = [sys.executable, str(Path(__file__).with_name(script)), *arguments]
+        command = [sys.executable, str(Path(__file__).parent / script), *arguments]
         result = subprocess.run(command, stdout=subprocess.PIPE, text=True, check=False)
         has_failure |= result.returncode != 0
         print(name, summarize_case(name, result.stdout) if result.returncode == 0 else "FAILED", flush=True)

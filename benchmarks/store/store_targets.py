@@ -83,7 +83,9 @@ def add_sources(fleet: LocalFleet, source_count: int, options: argparse.Namespac
     return sources
 
 
-def measure_drain(ground: Node, sources: list[Node], file_count: int, file_bytes: int) -> dict[str, Any]:
+def measure_drain(
+    ground: Node, sources: list[Node], file_count: int, file_bytes: int, rate_mbps: float
+) -> dict[str, Any]:
     start_cpu_seconds = ground.get_report()["process"]["cpu_seconds"]
     start_time = time.monotonic()
     for source in sources:
@@ -94,17 +96,20 @@ def measure_drain(ground: Node, sources: list[Node], file_count: int, file_bytes
         counters = ground.get_report()["receiver"]
         return bool(counters["stored_bytes"] + counters["store_backlog_bytes"] >= file_count * file_bytes)
 
-    wait_until(has_received_everything, 600)
+    # Each report costs the ground node CPU time, so a long drain is polled only about 50 times.
+    wait_until(has_received_everything, 600, max(0.02, 8e-6 * file_count * file_bytes / rate_mbps / 50))
     reception_seconds = time.monotonic() - start_time
     wait_until(lambda: all(source.get_report()["spool"]["files"] == 0 for source in sources), 600)
     seconds = time.monotonic() - start_time
     report = ground.get_report()
+    cpu_seconds = report["process"]["cpu_seconds"] - start_cpu_seconds
     return {
         "seconds": round(seconds, 2),
         "reception_seconds": round(reception_seconds, 2),
         "gbit_per_s": round(8e-9 * file_count * file_bytes / seconds, 2),
         "files_per_s": round(file_count / seconds),
-        "ground_cpu_seconds": round(report["process"]["cpu_seconds"] - start_cpu_seconds, 2),
+        "ground_cpu_seconds": round(cpu_seconds, 2),
+        "ground_cpu_s_per_gb": round(1e9 * cpu_seconds / file_count / file_bytes, 2),
         "ground_max_rss_mib": report["process"]["max_resident_bytes"] >> 20,
         "store_errors": report["receiver"]["store_errors"],
     }
@@ -123,7 +128,7 @@ def run_case(fleet: LocalFleet, case: str, options: argparse.Namespace) -> dict[
             list(executor.map(lambda source: spool_files(source, file_count // len(sources), file_bytes), sources))
         time.sleep(1.5)  # The node opens the store, and ends its first collection.
         request_log_path.write_text("")
-        figures = measure_drain(ground, sources, file_count, file_bytes)
+        figures = measure_drain(ground, sources, file_count, file_bytes, options.rate_mbps)
         if methods := Counter(line.split()[0] for line in request_log_path.read_text().splitlines()):
             figures["requests_per_file"] = round(methods.total() / file_count, 2)
             figures["requests_per_8_mib"] = round(methods.total() / file_count / max(1, file_bytes / 2**23), 2)
