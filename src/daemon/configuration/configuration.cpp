@@ -234,7 +234,8 @@ void read_named_watches(ConfigurationTable& watches, NodeConfiguration& configur
 ByteCount get_default_socket_buffer_bytes(const NodeConfiguration& configuration) {
   constexpr Duration kBufferTime = 20ms;
   constexpr ByteCount kMaxDefaultBytes = 64 << 20;
-  ByteCount byte_count = std::max<ByteCount>(UdpSettings().buffer_bytes, configuration.node.backhaul.rate * kBufferTime);
+  ByteCount byte_count =
+      std::max<ByteCount>(UdpSettings().buffer_bytes, configuration.node.backhaul.rate * kBufferTime);
   std::map<std::string, ByteCount> byte_counts;  // By listen address.
   for (std::size_t port = 0; port < configuration.node.ports.size(); ++port) {
     ByteCount socket_bytes = configuration.node.ports[port].receive_rate * kBufferTime;

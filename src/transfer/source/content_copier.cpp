@@ -21,7 +21,8 @@ class HashingCopier final : public ContentCopier {
         is_pipelined_(request.may_use_threads && request.size > 2 * kPipelinedChunkBytes),
         threads_(is_pipelined_ ? kStageCount : 1),
         manifest_{.segmentation = {0, request.segment_bytes}},
-        memory_(is_pipelined_ ? AlignedBuffer(2 * kPipelinedChunkBytes, AlignedBuffer::PageSize::Huge) : AlignedBuffer(std::min(kChunkBytes, max_size_ + 1))) {
+        memory_(is_pipelined_ ? AlignedBuffer(2 * kPipelinedChunkBytes, AlignedBuffer::PageSize::Huge)
+                              : AlignedBuffer(std::min(kChunkBytes, max_size_ + 1))) {
     const MutableByteView bytes = memory_.get_bytes();
     const std::size_t chunk_bytes = is_pipelined_ ? kPipelinedChunkBytes : bytes.size();
     buffers_ = {bytes.first(chunk_bytes), bytes.last(chunk_bytes)};
