@@ -3,6 +3,7 @@
 
 #include "base/crypto/openssl_objects.hpp"
 #include "base/crypto/sha256.hpp"
+#include "fleet/agent/stream_key_replica.hpp"
 #include "fleet/authority/certificate_authority.hpp"
 #include "fleet/publishing/policy_client.hpp"
 #include "testbed/virtual_fleet/test_fleet.hpp"
@@ -237,6 +238,29 @@ TEST(AuthorityTest, RetirementEndsWhatAStolenKeyHasSigned) {
   const SignedPlan plan = sign_plan(*signer, make_plan(20), /*version=*/5).value();
   ASSERT_TRUE(fleet.publish_plan(0, plan.chunks));
   EXPECT_TRUE(fleet.run_until_all(10s, has_active_plan(plan)));
+}
+
+TEST(AuthorityTest, RetirementRemovesForgedSettingsAndStreamKeysFromAPartition) {
+  AuthorityFleet fleet(3);
+  fleet.install_key(2, fleet.first_authority.issue_credentials({{2, Role::Ground, "node-2"}}).value());
+  ASSERT_TRUE(fleet.open_link(1, 2));
+  const auto thief = fleet.forge_key({{kOperatorId, Role::Ground, "operator"}, /*is_operator=*/true});
+  ASSERT_TRUE(fleet.set_weight(*thief, "acme", 9, /*id=*/1));
+  for (const std::uint8_t byte : {1, 2})  // Its version exceeds that of the ground node's keys.
+    fleet.nodes[2].agent->get_stream_key_replica().publish_keys({.daily_key = {{byte}}}, kWallTime);
+  fleet.nodes[2].has_input = true;
+  const StreamKeyReplica& keys = fleet.nodes[1].agent->get_stream_key_replica();
+  ASSERT_TRUE(fleet.run_until([&] { return keys.is_valid(); }));
+  fleet.disconnect_nodes(1, 2);
+
+  const AnnouncedKeys expected_keys{.daily_key = {{3}}};
+  fleet.nodes[0].agent->get_stream_key_replica().publish_keys(expected_keys, kWallTime);
+  ASSERT_TRUE(fleet.replace_authority());
+  ASSERT_TRUE(fleet.open_link(0, 1));
+  fleet.run_for(2s);
+  EXPECT_EQ(fleet.nodes[1].agent->get_status().policy_hash, fleet.get_replica().get_hash());
+  EXPECT_EQ(fleet.nodes[1].policy->at("acme").fleet_terms.weight, 1);
+  EXPECT_EQ(keys.get_keys(), expected_keys);
 }
 
 TEST(AuthorityTest, OldKeyCannotReplaceAStagedSuccessorOrTakeItsSteps) {
