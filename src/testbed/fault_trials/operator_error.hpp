@@ -63,6 +63,7 @@ struct OperatorRecord {
   std::vector<Violation> violations;
   FaultCounts counts;
   std::string log;
+  double end_s = 0;  ///< When every client had its answer.
 };
 
 struct OperatorErrorContext {

@@ -1,6 +1,7 @@
 #include "testbed/fault_trials/simulated_operator.hpp"
 
 #include "node/ground/ground_node.hpp"
+#include "testbed/fault_trials/acceptance_auditor.hpp"
 
 namespace crossflow {
 namespace {
@@ -79,6 +80,8 @@ class SimulatedOperator {
         context_.report_violation(Promise::ExplicitRefusal,
                                   "no node has reported " + get_count_name(incident.setup.kind));
     }
+    context_.record.end_s = simulation.get_time_s();
+    acceptances_.finish_checks();
   }
 
  private:
@@ -103,6 +106,7 @@ class SimulatedOperator {
       if (now < check_time_) continue;
       check_time_ = now + kCheckInterval;
       has_store_alarm_ = false;
+      acceptances_.poll();
       for (const Alarm& alarm : list_alarms(simulation)) handle_alarm(alarm);
       for (Incident& incident : incidents_) advance_incident(incident, now);
     }
@@ -171,6 +175,7 @@ class SimulatedOperator {
   }
 
   OperatorErrorContext context_;
+  AcceptanceAuditor acceptances_{context_};
   std::vector<Incident> incidents_;
   std::set<std::string> seen_alarms_;
   std::map<FileKey, double> resolution_times_s_;  // The earliest time of the next command.
