@@ -12,7 +12,7 @@ import pytest
 from browser import Browser
 from catalog_access import run_sql
 from fleet_operator import Operator
-from local_fleet import TENANT, LocalFleet, run_crossflow, wait_until
+from local_fleet import LAST_RELEASE_BINARY, TENANT, LocalFleet, run_crossflow, wait_until
 from operations_page import serve_page, submit_command
 from test_telemetry import replace_ground_node
 
@@ -88,15 +88,22 @@ def test_conflict_needs_attention_until_it_is_cancelled(fleet: LocalFleet, brows
         browser.wait_for_text("health", "No problem reported")
 
 
-def test_unlisted_file_is_found_with_its_wait_reason(fleet: LocalFleet, browser: Browser) -> None:
+@pytest.mark.parametrize("reports_acceptances", [True, False])
+def test_unlisted_file_is_found_with_its_wait_reason(
+    fleet: LocalFleet, browser: Browser, reports_acceptances: bool
+) -> None:
     source = fleet.add_chain(rate_mbps=2)
+    if not reports_acceptances and not LAST_RELEASE_BINARY.exists():
+        pytest.skip("run scripts/build-released.sh")
+    source.binary = None if reports_acceptances else LAST_RELEASE_BINARY
     with open_page(fleet, browser) as operator:
         source.send_files("--priority", "urgent", "-", input="x" * 50_000_000)
         for index in range(2, 301):
             target = f"/v1/transfers?tenant={TENANT}&file_id=file-{index}&name=Rotterdam/scene-{index}.tif"
             assert source.send_request("POST", target, b"x" * 100_000).status == 201
         wait_until(lambda: (listing := operator.list_transfers())["match_count"] + listing["unlisted_count"] == 300)
-        assert "file-300" not in {transfer["file_id"] for transfer in operator.list_transfers()["transfers"]}
+        wait_until(lambda: (operator.list_transfers()["match_count"] == 300) == reports_acceptances)
+        assert "file-300" not in {row["file_id"] for row in operator.list_transfers()["transfers"] if row["wait_reason"]}
         for text in "rotterdam/SCENE-300", "file-300", f"{TENANT}/file-300":
             browser.fill_field("#search-text", "no such name\n")
             browser.wait_for_text("transfers", "No file matches")
@@ -106,7 +113,7 @@ def test_unlisted_file_is_found_with_its_wait_reason(fleet: LocalFleet, browser:
             assert row["State"] == "Queued\nbehind the tenant's more urgent or shorter files"
         browser.check_other_displays(["Rotterdam/scene-300.tif", "behind the tenant's"])
         browser.fill_field("#search-text", "scene-2\n")
-        browser.wait_for_text("search-note", "More files match")
+        browser.wait_for_text(*(("transfers", "of 111 files") if reports_acceptances else ("search-note", "More files match")))
         for query in "", "contains=a&tenant=.":
             assert operator.ground.send_request("GET", f"/v1/fleet/search?{query}").status == 400
 

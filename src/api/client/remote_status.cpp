@@ -58,21 +58,21 @@ FileKey split_key(const std::string& default_tenant, const std::string& text) {
   return {separator == std::string::npos ? default_tenant : text.substr(0, separator), text.substr(separator + 1)};
 }
 
-Result<> print_progress(HttpClient& client, const FileKey& key, bool prints_json, OptionalTime wait_deadline,
-                        CommandOutput& output) {
-  const std::string target = make_progress_target(key.tenant, key.file_id);
-  ASSIGN_OR_RETURN(Json progress, client.send_get(target).and_then(parse_json_object));
+Result<> print_progress(const std::function<Result<Json>()>& fetch_progress, bool prints_json,
+                        OptionalTime wait_deadline, CommandOutput& output) {
+  ASSIGN_OR_RETURN(Json progress, fetch_progress());
+  const std::string name = progress.value("tenant", "") + '/' + progress.value("id", "");
   const auto is_open = [](const Json& file) { return file.at("report_time").is_string(); };
   while (wait_deadline && std::any_of(progress.at("files").begin(), progress.at("files").end(), is_open)) {
     if (TimePoint::clock::now() >= *wait_deadline)
-      return make_error(ErrorCode::Unavailable, "--timeout has passed, and {} is still open", key.file_id);
+      return make_error(ErrorCode::Unavailable, "--timeout has passed, and {} is still open", name);
     std::this_thread::sleep_for(kProgressInterval);
-    progress = client.send_get(target).and_then(parse_json_object).value_or(progress);
+    progress = fetch_progress().value_or(progress);
   }
   ASSIGN_OR_RETURN(const std::string text, prints_json ? dump_json(progress) + '\n' : format_progress(progress));
   output.print_text(text);
   if (!wait_deadline || progress.at("released_count") >= progress.at("file_count")) return {};
-  return make_error(ErrorCode::Conflict, "{}/{} is {}", key.tenant, key.file_id, progress.value("state", ""));
+  return make_error(ErrorCode::Conflict, "{} is {}", name, progress.value("state", ""));
 }
 
 Result<> print_transfer(HttpClient& client, const ClientOptions& client_options, const std::string& text,
@@ -80,10 +80,12 @@ Result<> print_transfer(HttpClient& client, const ClientOptions& client_options,
   const FileKey key = split_key(client_options.tenant, text);
   Result<Json> matches = find_remote_transfers(client, client_options.tenant, text);
   // The ID may be a product's, and a tenant may not ask the satellites.
-  if (!matches && !key.tenant.empty() && matches.error().code != ErrorCode::Unavailable) {
-    Result<> result = print_progress(client, key, client_options.prints_json, wait_deadline, output);
-    if (result || result.error().code != ErrorCode::NotFound || matches.error().code != ErrorCode::NotFound)
-      return result;
+  const bool is_tenant = !matches && matches.error().code == ErrorCode::Unauthenticated;
+  if (!key.tenant.empty() && (is_tenant || (!matches && matches.error().code == ErrorCode::NotFound))) {
+    const std::string target = make_progress_target(key.tenant, key.file_id);
+    const auto fetch_progress = [&] { return client.send_get(target).and_then(parse_json_object); };
+    if (is_tenant || fetch_progress().value_or(Json::object()).value("kind", "") == "product")
+      return print_progress(fetch_progress, client_options.prints_json, wait_deadline, output);
   }
   ASSIGN_OR_RETURN(Json transfers, std::move(matches));
   const auto is_open = [](const Json& transfer) { return !is_final(get_status(transfer).state); };

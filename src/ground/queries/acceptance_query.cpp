@@ -7,9 +7,13 @@ std::optional<WallTime> parse_optional_time(const SqlValue& value) {
   return value.get_integer() == 0 ? std::nullopt : std::optional(parse_stored_time(value.get_integer()));
 }
 
+/// SQLite knows only the letter cases of ASCII, so any text matches another character.
 std::string make_like_pattern(std::string_view text) {
   std::string pattern = "%";
-  for (const char byte : text) pattern.append(byte == '%' || byte == '_' || byte == '!' ? "!" : "").push_back(byte);
+  for (const char byte : text) {
+    if (byte == '%' || byte == '_' || byte == '!') pattern += '!';
+    pattern += byte >= ' ' && byte <= '~' ? byte : '%';
+  }
   return pattern + '%';
 }
 

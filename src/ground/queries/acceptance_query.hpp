@@ -34,7 +34,7 @@ struct AcceptanceFilter {
   std::optional<std::string> file_id;
   std::optional<std::string> product;
   std::optional<std::string> state;
-  std::string text;  ///< A part of the file ID, name or product, in any ASCII letter case.
+  std::string text;  ///< Selects at least the rows that matches_search() would.
   bool includes_ended = false;
   std::size_t max_count = 100'000;
 };

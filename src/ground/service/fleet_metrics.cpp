@@ -2,6 +2,7 @@
 
 #include "daemon/process/metric_collector.hpp"
 #include "fleet/operations/fleet_table.hpp"
+#include "fleet/operations/record_store.hpp"
 #include "ground/queries/usage_query.hpp"
 
 namespace crossflow {
@@ -139,8 +140,11 @@ Result<std::string> format_tenant_metrics(const CatalogReader& catalog, WallTime
   MetricCollector collector;
   ASSIGN_OR_RETURN(
       const auto rows,
-      catalog.read_rows({"SELECT tenant, COUNT(*), SUM(size), MIN(accept_time), SUM(CASE state WHEN 'missing'"
-                         " THEN 1 ELSE 0 END) FROM acceptances WHERE end_time = 0 GROUP BY tenant"}));
+      catalog.read_rows({"SELECT tenant, COUNT(size), SUM(size), COALESCE(MIN(accept_time), $1),"
+                         " SUM(CASE state WHEN 'missing' THEN 1 ELSE 0 END) FROM (SELECT tenant, size, accept_time,"
+                         " state FROM acceptances WHERE end_time = 0 UNION ALL SELECT tenant, NULL, NULL, NULL"
+                         " FROM tenants) AS open_files WHERE tenant <> $2 GROUP BY tenant",
+                         {to_unix_microseconds(now), get_event_key("").tenant}}));
   for (const SqlRow& row : rows) {
     const SampleWriter writer{collector, {{"tenant", row[0].get_text()}}};
     writer.add_sample("tenant_open_files", Gauge, row[1].get_integer(), "Accepted files that have no outcome.");

@@ -279,12 +279,12 @@ struct GroundOperations::State {
       if (std::ranges::any_of(matches.nodes, is_current)) break;
       // A store that has failed the first read must not delay the answer twice.
       if (decided) decided = find_decided_files(key);
-      if (decided && !decided->empty()) merge_ledger_records(*decided, matches);
-      if (decided && !decided->empty()) break;
-      if (!decided || timeout != kSearchTimeout) continue;
+      if (!decided || (decided->empty() && timeout != kSearchTimeout)) continue;
       const auto tenant = key.tenant.empty() ? std::nullopt : std::optional(key.tenant);
       const auto list = read_acceptances({.tenant = tenant, .file_id = key.file_id, .includes_ended = true});
       if (list && !list->rows.empty()) merge_acceptances(*list, std::nullopt, WallTime::clock::now(), matches);
+      merge_ledger_records(*decided, matches);
+      break;
     }
     if (matches.nodes.empty()) RETURN_IF_ERROR(decided);
     return make_json_response(encode_fleet_transfers(matches, {}));

@@ -30,27 +30,27 @@ function describeUnreachedSatellites(node) {
   return ` Out of contact, so their files may be missing: ${names.join(', ')}${omittedCount > 0 ? ` and ${omittedCount} more` : ''}.`;
 }
 
-function describeCoverage({ satellites = [], catalog_error: error }) {
+function describeCoverage({ satellites = [], catalog_error: error, unlisted_count: unlistedCount }) {
   if (error) return `Only telemetry is listed: ${error}.`;
   const current = satellites.filter((satellite) => !satellite.is_silent || satellites.length === 1);
   const times = current.map((satellite) => satellite.complete_time);
-  if (times.length === 0 || times.includes(null)) return '';
+  if (unlistedCount > 0 || times.length === 0 || times.includes(null)) return '';
   const exception = current.length < satellites.length ? ', or of the last report of a silent satellite' : '';
   return `Complete as of ${formatTimestamp(times.sort()[0])}${exception}.`;
 }
 
 // Returns { transfers, note }. An exact ID also finds a file that has left its spool.
-async function askSatellites(text, tenant, node, searchesParts) {
+async function askSatellites(text, tenant, node, isListingPartial) {
   // Status 400 means that the text is no valid file ID.
   const exactRequest = callApi(`v1/fleet/transfers/${encodeURIComponent(text)}`, { tenant }).catch((error) =>
     error.status === 400 ? { transfers: [] } : Promise.reject(error),
   );
-  const partialRequest =
-    searchesParts && callApi('v1/fleet/search', { contains: text, tenant, node, limit: MAX_LISTED_TRANSFERS });
+  const partialRequest = callApi('v1/fleet/search', { contains: text, tenant, node, limit: MAX_LISTED_TRANSFERS });
   const results = await Promise.allSettled([exactRequest, partialRequest]);
   const [exact, parts] = results.map((result) => result.value);
   const error = results.find((result) => result.reason)?.reason;
-  const isIncomplete = parts && (parts.unlisted_count > 0 || parts.match_count > parts.transfers.length);
+  const isIncomplete =
+    isListingPartial && parts && (parts.unlisted_count > 0 || parts.match_count > parts.transfers.length);
   return {
     transfers: [exact, parts]
       .flatMap((listing) => listing?.transfers ?? [])
@@ -61,12 +61,12 @@ async function askSatellites(text, tenant, node, searchesParts) {
   };
 }
 
-// Telemetry lists only some transfers, so all satellites are asked, at most every SEARCH_INTERVAL_MS.
+// The listing lacks the newest files and most wait reasons, so all satellites are asked, at most every SEARCH_INTERVAL_MS.
 async function findMatches({ node, answers }, text, tenant) {
   const listing = await callApi('v1/fleet/transfers', { contains: text, tenant, node, limit: MAX_LISTED_TRANSFERS });
   if (!text) {
     const note = `Telemetry omits ${formatQuantity(listing.unlisted_count, 'open files')}. A search finds them.`;
-    return { ...listing, note: listing.unlisted_count > 0 ? note : describeCoverage(listing) };
+    return { ...listing, note: listing.unlisted_count > 0 && note };
   }
   if (listing.match_count >= MAX_LISTED_TRANSFERS)
     return { ...listing, note: 'More files match, so narrow the search.' };
@@ -79,7 +79,9 @@ async function findMatches({ node, answers }, text, tenant) {
   const matches = new Map();
   for (const row of [...transfers, ...listing.transfers]) {
     const key = `${row.node}/${row.tenant}/${row.file_id}`;
-    if (!matches.has(key) || !isFinal(matches.get(key)) || isUndeliverable(row)) matches.set(key, row);
+    const answer = matches.get(key);
+    if (answer?.wait_reason && !row.wait_reason && ['queued', 'sending'].includes(row.state)) continue;
+    if (!answer || !isFinal(answer) || isUndeliverable(row)) matches.set(key, row);
   }
   return {
     transfers: [...matches.values()],
@@ -120,7 +122,7 @@ function createTransferSource(node, { age_s: age }) {
 // `listing` is the result of findTransfers(), or { error }.
 function drawTransfers(listing, allowsCommands) {
   setContent('search-note', [listing.error, listing.note].filter(Boolean).join(' '));
-  setContent('search-progress', listing.progress ? describeProgress(listing.progress) : '');
+  setContent('search-progress', listing.progress ? describeProgress(listing.progress) : describeCoverage(listing));
   const createChangeLink = (_, { node, tenant, file_id: fileId, priority, state }) =>
     isFinal({ state })
       ? ABSENT
