@@ -10,6 +10,7 @@ case $1 in
   *.deb)
     dpkg-deb --extract "$1" "$2/package"
     ln -s package/usr/bin/crossflow "$2/crossflow"
+    "$2/crossflow" --version  # Names a missing library, before the node has stopped.
     ;;
   *) install -m 0700 "$1" "$2/crossflow" ;;
 esac

@@ -31,6 +31,21 @@ that no path avoids restarts while no other satellite is active. `KeepsEverySate
 
 An active satellite that falls silent keeps its slot. Freeing it would let a version that kills satellites take the whole fleet, one slot at a time.
 
+## 600 satellites
+
+`benchmarks/fleet/measure_update.py --padding-bytes 50000` runs 600 satellite processes with their supervisors, 8 stations and a ground node. Crosslinks lose 10%, uplinks carry 0.25 Mbit/s,
+and each second one satellite is killed or cut off for up to 10 s. The versions are shell scripts of 50 kB: one hangs, and one executes the real program. The soak time was 5 s, and the timeout 60 s.
+This is one run on 10 cores of a shared machine with a load average of 250 to 470, so the times mostly measure the wait for a processor.
+
+| Step | Half | 90% | End | Result |
+| --- | --- | --- | --- | --- |
+| Upload each version | | | 20 s, 18 s | |
+| Activate the version that hangs | | | 66 s | 6 canaries rolled back, and 594 commands withdrawn |
+| Activate the good one | 91 s | 147 s | 199 s | 595 succeeded, with at most 60 active. 5 were killed during their trials, and rolled back |
+| Repeat that command | 29 s | 44 s | 56 s | 600 succeeded. Only the 5 restarted |
+
+There were 186 kills and 167 isolations. All 1,492 accepted files were released once and intact. The limits alone need eleven steps, and a step needs the soak time and up to 5 s for the next copy of its command.
+
 ## What failed
 
 - `fleet rollout list` was the first nested subcommand of `fleet`. CLI11 read `CROSSFLOW_SOCKET` for it although it was not selected, and so overwrote the `--socket` of every
@@ -44,4 +59,5 @@ An active satellite that falls silent keeps its slot. Freeing it would let a ver
 2. A canary that loses power during its trial stops the rollout, because the version may be the cause. The operator repeats the command.
 3. A canary is judged only by its own command. A version that returns to the mesh but delivers slowly passes.
 4. The log keeps 16 MB of finished commands. A rollout that outlives its first results shows lower counts, and makes its late satellites canaries again.
-5. Rollouts are not part of `simulate-faults`. The page uses the default limits.
+5. A repetition also paces the satellites that already have the version, because only they know the hash of their upload.
+6. Rollouts are not part of `simulate-faults`. The page uses the default limits.

@@ -17,10 +17,10 @@ An upload could reach a satellite, but nothing could run it. The trial of `fleet
 The parent starts what `confirmed.json` names. A trial exists only in its memory, and the one thing that the new version can do to stay is to replace that file. An exit, a timeout and a power
 loss all read the same file, so there is no write on the way back. If the confirmation races with the timeout, the parent kills the child and then starts the confirmed one, which is consistent too.
 
-The parent can never be replaced, so its interface is small: two JSON files whose unknown keys it ignores, one variable and `SIGUSR1`. It exists only with `software_installer`, so other nodes keep one process.
+The parent can never be replaced, so its interface is small: two JSON files whose unknown keys it ignores, one variable and two signals. It exists only with `software_installer`, so other nodes keep one process.
 
 A round trip alone would confirm a version that crashes ten seconds later, or that cannot read the spool. Hence the soak time, and the condition that a spool that was usable is usable again.
-If a confirmed version later exits three times within a minute of its start, the parent runs its own executable, with a fault, because that one at least takes commands.
+A confirmed version whose event loop sends no heartbeat for the trial's timeout is killed. If it ends three times within a minute of its start, the parent runs its own executable, with a fault, because that one at least takes commands.
 
 `roll-back` names the version to leave. Without the name, a repetition would swap the versions again, and a satellite that had missed the update would go back to a still older one.
 
@@ -46,7 +46,7 @@ Eight others are refused with their cause, such as a trailing comma. The check o
 ## What remains
 
 1. A hung volume still blocks a rollback. The parent can kill the child, but a thread in an uninterruptible wait keeps the child's sockets and locks.
-2. A confirmed version that hangs later is not detected. That needs a heartbeat to the parent.
+2. A confirmed version that later keeps its heartbeat but has no contact stays. The parent cannot tell that from an outage.
 3. The ground learns a failed version's exit status, but not its standard error.
 4. Nothing prevents a version from migrating the spool during its trial. A release with a new format must delay that until it is confirmed.
 5. The example verifies no signature, and installs no library. The unit has run under its own system call filter, user and capability, but not under systemd.

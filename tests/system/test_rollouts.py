@@ -5,9 +5,10 @@ import signal
 
 import yaml
 from browser import MARKUP
-from fleet_operator import Operator
+from fleet_operator import Operator, start_commanded_fleet
 from local_fleet import REPOSITORY, TENANT, wait_until
 from operations_page import serve_page, submit_command
+from postgres_server import PostgresServer
 from software_fleet import CRASHING_VERSION, GOOD_VERSION, start_ring
 
 
@@ -87,6 +88,23 @@ def test_held_command_delays_no_transfer_command_and_can_be_stopped(fleet):
     assert (stopped["state"], stopped["stop_reason"]) == ("stopped", "an operator has stopped it")
     assert get_counts(Operator(fleet, "ground-2"), rollout_id) == {"withdrawn": 3}
     assert sorted(count_starts(fleet)) == [1, 1, 2]
+
+
+def test_restore_of_the_catalog_resumes_no_stopped_rollout(fleet):
+    with PostgresServer() as server:
+        fleet.catalog = server.uri
+        operator = start_commanded_fleet(fleet)
+        wait_until(lambda: len(operator.ground.send_request("GET", "/v1/fleet/command-targets").json["nodes"]) == 2)
+        fleet.nodes["relay-0"].stop()
+        rollout_id = operator.run_json("set", "--all", "log.level=debug", "--no-wait")["id"]
+        server.run_program("pg_dump", "--format=custom", "--file=catalog.dump", server.uri)
+        operator.run_command("rollout", "stop", rollout_id)
+        operator.ground.stop()
+        server.run_program("pg_restore", "--clean", "--single-transaction", "--dbname", server.uri, "catalog.dump")
+        operator.ground.start()
+        wait_until(lambda: "state" in get_rollout(operator, rollout_id))
+        assert get_rollout(operator, rollout_id)["state"] == "stopped"
+        operator.ground.stop()
 
 
 def test_update_with_one_bad_version_loses_no_file(fleet):

@@ -130,6 +130,18 @@ def test_confirmed_version_that_no_longer_starts_leaves_the_satellite_reachable(
     assert satellite.get_upload_name() == "v1" and "software" not in satellite.node.get_faults()
 
 
+def test_confirmed_version_is_restarted_if_it_hangs_but_not_if_it_lacks_contact(fleet):
+    satellite = Satellite(fleet)
+    satellite.activate("v1", GOOD_VERSION, "--rollback-after", "15")
+    fleet.nodes["station"].stop(signal.SIGKILL)
+    child_id = satellite.get_child_id()
+    wait_until(lambda: satellite.node.get_report()["process"]["uptime_seconds"] > 25, interval_s=25)
+    assert satellite.get_child_id() == child_id
+    os.kill(child_id, signal.SIGSTOP)
+    wait_until(lambda: len(satellite.node.read_log_events("node_started")) == 3)
+    assert satellite.get_upload_name() == "v1"
+
+
 def test_refusal_of_the_installer_changes_nothing(fleet):
     satellite = Satellite(fleet, installer='#!/bin/sh\n[ -s "$1" ] || exit 0\necho "bad signature" >&2\nexit 3\n')
     assert "exited with code 3: bad signature" in satellite.activate("new", "x", exit_code=1).stderr

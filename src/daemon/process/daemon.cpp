@@ -186,6 +186,7 @@ class Daemon {
   /// Reports from the node's own thread, so that a disk that hangs does not silence the node.
   void send_due_telemetry(TimePoint now) {
     if (now < telemetry_time_) return;
+    send_software_heartbeat();
     // Nodes that share a clock report together, so that their snapshots share packets and acknowledgements.
     telemetry_time_ = now - now.time_since_epoch() % TelemetryReporter::kInterval + TelemetryReporter::kInterval;
     NodeReport report{.identity = credentials_.get_identity(),

@@ -17,18 +17,19 @@ namespace crossflow {
 // NOLINTBEGIN(misc-use-internal-linkage): argument-dependent lookup must find these functions.
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(SoftwareVersion, name, sha256, directory)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(SoftwareRecord, version, previous, command_id, timeout_s, needs_spool,
-                                                trial_error, fault)
+                                                supervisor_id, trial_error, fault)
 // NOLINTEND(misc-use-internal-linkage)
 
 namespace {
 
 constexpr const char* kRecordVariable = "CROSSFLOW_SOFTWARE";
 constexpr int kTrialSignal = SIGUSR1;
+constexpr int kHeartbeatSignal = SIGUSR2;
 /// As in a shell, and in the dynamic loader.
 constexpr int kNotExecutedCode = 127;
 constexpr Duration kStopTimeout = 30s;
 constexpr Duration kRestartDelay = 1s;
-/// A confirmed version is given up after this many runs in a row that are shorter than kMinRunTime.
+/// A confirmed version is given up after this many runs in a row whose heartbeats end within kMinRunTime.
 constexpr int kMaxShortRunCount = 3;
 constexpr Duration kMinRunTime = 60s;
 
@@ -43,13 +44,13 @@ Result<SoftwareRecord> parse_record(std::string_view text) {
 sigset_t get_handled_signals() {
   sigset_t signals;
   sigemptyset(&signals);
-  for (const int number : {SIGTERM, SIGINT, SIGHUP, SIGCHLD, kTrialSignal}) sigaddset(&signals, number);
+  for (const int number : {SIGTERM, SIGINT, SIGHUP, SIGCHLD, kTrialSignal, kHeartbeatSignal})
+    sigaddset(&signals, number);
   return signals;
 }
 
 /// The child has its own process group, so it gets a terminal's signal once, and takes its own children with it.
 pid_t start_child(const NodeConfiguration& configuration, const SoftwareRecord& record) {
-  const pid_t parent_id = getpid();
   const pid_t child_id = fork();
   if (child_id < 0) std::exit(EXIT_FAILURE);  // The service manager repeats the start.
   setpgid(child_id, 0);
@@ -63,7 +64,7 @@ pid_t start_child(const NodeConfiguration& configuration, const SoftwareRecord& 
   // The resolved path gives the process its name. Only the link reaches an executable that a package has replaced.
   std::error_code ignored;
   for (const std::filesystem::path& candidate : {std::filesystem::canonical(path, ignored), path}) {
-    if (getppid() == parent_id)
+    if (getppid() == record.supervisor_id)
       execl(candidate.c_str(), candidate.c_str(), "node", "--config", configuration.path.c_str(), nullptr);
   }
   _exit(kNotExecutedCode);
@@ -74,11 +75,17 @@ bool is_confirmed(const NodeConfiguration& configuration, const SoftwareRecord& 
          record.command_id;
 }
 
+void signal_supervisor(int number) {
+  const std::optional<SoftwareRecord>& running = get_running_software();
+  if (running && running->supervisor_id > 0) kill(running->supervisor_id, number);
+}
+
 struct ChildResult {
   int status = 0;
   bool is_stopping = false;
   bool has_trial_request = false;
   bool has_timed_out = false;
+  TimePoint heartbeat_time = TimePoint::clock::now();
 };
 
 ChildResult run_child(const NodeConfiguration& configuration, const SoftwareRecord& record, bool is_trial) {
@@ -90,7 +97,9 @@ ChildResult run_child(const NodeConfiguration& configuration, const SoftwareReco
   while (waitpid(child_id, &result.status, WNOHANG) == 0) {
     const timespec interval{.tv_sec = 1, .tv_nsec = 0};
     const int number = sigtimedwait(&signals, nullptr, &interval);
+    const bool is_idle = number < 0 && errno == EAGAIN;
     const TimePoint now = TimePoint::clock::now();
+    if (number == kHeartbeatSignal) result.heartbeat_time = now;
     if (number == SIGHUP) kill(child_id, SIGHUP);
     if (number == SIGTERM || number == SIGINT || number == kTrialSignal) {
       (number == kTrialSignal ? result.has_trial_request : result.is_stopping) = true;
@@ -101,7 +110,10 @@ ChildResult run_child(const NodeConfiguration& configuration, const SoftwareReco
       trial_deadline = TimePoint::max();
       result.has_timed_out = !is_confirmed(configuration, record);
     }
-    if (result.has_timed_out || now >= stop_deadline) kill(child_id, SIGKILL);
+    // If this process was stopped too, the timeout of the wait shows that no heartbeat is pending.
+    const bool is_hung =
+        !record.version.directory.empty() && is_idle && now - result.heartbeat_time > record.timeout_s * 1s;
+    if (result.has_timed_out || is_hung || now >= stop_deadline) kill(child_id, SIGKILL);
   }
   kill(-child_id, SIGKILL);
   return result;
@@ -136,7 +148,9 @@ std::string get_software_version() {
   return running && !running->version.name.empty() ? CROSSFLOW_VERSION "+" + running->version.name : CROSSFLOW_VERSION;
 }
 
-void request_software_trial() { kill(getppid(), kTrialSignal); }
+void request_software_trial() { signal_supervisor(kTrialSignal); }
+
+void send_software_heartbeat() { signal_supervisor(kHeartbeatSignal); }
 
 std::string describe_exit_status(int status) {
   if (WIFSIGNALED(status)) return fmt::format("was killed by signal {}", WTERMSIG(status));
@@ -157,6 +171,7 @@ void supervise_software(const NodeConfiguration& configuration) {
     if (stored && !is_trial && short_run_count >= kMaxShortRunCount)
       stored = make_error(ErrorCode::Io, "{} {}", stored->version.name, describe_exit_status(last.status));
     SoftwareRecord record = stored.value_or(SoftwareRecord());
+    record.supervisor_id = getpid();
     record.trial_error = std::exchange(trial_error, "");
     record.fault =
         stored ? "" : "the node runs the version that was installed before launch, because " + stored.error().message;
@@ -171,7 +186,7 @@ void supervise_software(const NodeConfiguration& configuration) {
     }
     if (last.is_stopping || record.version.directory.empty())
       std::exit(WIFEXITED(last.status) ? WEXITSTATUS(last.status) : EXIT_FAILURE);
-    short_run_count = is_trial || TimePoint::clock::now() - start_time >= kMinRunTime ? 0 : short_run_count + 1;
+    short_run_count = is_trial || last.heartbeat_time - start_time >= kMinRunTime ? 0 : short_run_count + 1;
     std::this_thread::sleep_for(kRestartDelay);
   }
 }

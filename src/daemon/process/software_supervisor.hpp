@@ -23,9 +23,10 @@ struct SoftwareRecord {
   SoftwareVersion version;
   SoftwareVersion previous;
   std::uint64_t command_id = 0;  ///< Of the activation.
-  std::uint32_t timeout_s = 0;   ///< Of the trial.
+  std::uint32_t timeout_s = 0;   ///< Of the trial, and later of each heartbeat.
   bool needs_spool = false;      ///< The spool was usable before the trial.
-  // The supervisor sets these two for its child.
+  // The supervisor sets the others for its child.
+  int supervisor_id = 0;
   std::string trial_error;  ///< Why the previous child was rolled back.
   std::string fault;        ///< Why the child is not the confirmed version.
 };
@@ -46,6 +47,8 @@ const std::optional<SoftwareRecord>& get_running_software();
 std::string get_software_version();
 /// Makes the supervisor stop this process, and start the version of kTrialRecordName.
 void request_software_trial();
+/// Does nothing without a supervisor.
+void send_software_heartbeat();
 /// Returns "exited with code N" or the like, for a status of waitpid(2).
 std::string describe_exit_status(int status);
 
