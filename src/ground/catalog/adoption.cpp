@@ -62,7 +62,7 @@ Result<std::vector<std::size_t>> Recovery::adopt_stores(std::optional<std::size_
     state = {};
   ASSIGN_OR_RETURN(const RecordedStores recorded, read_epoch_records(state, lost_index));
   std::uint64_t epoch = stored_state.epoch + 1;
-  Statements statements{make_loss_statement()};
+  Statements statements{make_loss_statement(), make_mirror_check()};
   for (const std::optional<EpochRecord>& record : recorded.records) {
     if (!record) continue;
     epoch = std::max(epoch, record->epoch + 1);

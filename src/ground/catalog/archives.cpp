@@ -88,20 +88,24 @@ Result<> find_missing_files(Database& database, BlobStore& store, const DueSessi
   return check_store(database, store, session.own_store, latest_entry);
 }
 
+/// The target is the first other active store, so adding a store leaves no outdated mirror behind.
 Result<> mirror_archive(Database& database, const StoreTable& locations, const CatalogState& state,
                         std::size_t store_index, const SessionName& session) {
+  const auto target = std::ranges::find_if(state.stores, [&](const StoreRow& row) {
+    return row.use == StoreUse::Active && row.identity.index != store_index;
+  });
+  if (state.copy_counts.empty() || target == state.stores.end()) return {};
   const std::string key = get_archive_key(session);
   ASSIGN_OR_RETURN(const auto text, locations[store_index].store->read_record(key));
-  for (const StoreRow& row : state.stores) {
-    if (!text || row.use != StoreUse::Active || row.identity.index == store_index) continue;
-    BlobStore& store = *locations[row.identity.index].store;
-    if (store.read_record(key).value_or(std::nullopt) == text) continue;
+  if (!text) return make_error(ErrorCode::Unavailable, "{} has vanished", key);
+  BlobStore& store = *locations[target->identity.index].store;
+  if (store.read_record(key).value_or(std::nullopt) != text) {
     std::optional<EntryName> latest_entry;
-    RETURN_IF_ERROR(check_store(database, store, row, latest_entry));
+    RETURN_IF_ERROR(check_store(database, store, *target, latest_entry));
     RETURN_IF_ERROR(store.create_area(std::string(kArchiveArea)));
     RETURN_IF_ERROR(store.replace_record(key, *text));
   }
-  return {};
+  return store.sync_records(std::string(kArchiveArea));
 }
 
 Result<> update_archive(Database& database, const StoreTable& locations, const CatalogState& state,
@@ -110,7 +114,9 @@ Result<> update_archive(Database& database, const StoreTable& locations, const C
   const std::uint64_t id = get_session_id(session.name);
   const Result<bool> is_intact = read_archive(store, session.name).map([](const auto& old) { return old.has_value(); });
   if (!is_intact && is_intact.error().code != ErrorCode::Corrupt) return tl::make_unexpected(is_intact.error());
-  if (is_intact != true || session.archive_time == kOutdated) {
+  // A moved archive replaces its mirror, which may be outdated.
+  const bool is_moved = session.archive_time == 0 && session.own_store.identity.index != store_index;
+  if (is_intact != true || is_moved || session.archive_time == kOutdated) {
     ASSIGN_OR_RETURN(SealedJournal archive, read_session(database, session));
     if (is_intact != true && session.own_store.identity.index == store_index && session.own_store.may_lack_session(id))
       RETURN_IF_ERROR(find_missing_files(database, store, session, archive));
@@ -121,8 +127,7 @@ Result<> update_archive(Database& database, const StoreTable& locations, const C
     RETURN_IF_ERROR(write_in_epoch(database, state.epoch, std::move(insertions)));
     RETURN_IF_ERROR(write_archive(store, session.name, archive));
   }
-  if (!state.copy_counts.empty() && session.own_store.identity.index != store_index)
-    RETURN_IF_ERROR(mirror_archive(database, locations, state, store_index, session.name));
+  RETURN_IF_ERROR(mirror_archive(database, locations, state, store_index, session.name));
   return write_in_epoch(
       database, state.epoch,
       {{"UPDATE sessions SET archive_time = $2 WHERE session_id = $1 AND archive_store_id = $3"
@@ -173,6 +178,10 @@ Statement make_archive_invalidation(const FileKey& key) {
 Statement make_archive_move(std::size_t source_index, std::size_t target_index) {
   return {"UPDATE sessions SET archive_store_id = $2, archive_time = 0 WHERE archive_store_id = $1",
           {source_index, target_index}};
+}
+
+Statement make_mirror_check() {
+  return {"UPDATE sessions SET archive_time = 1 WHERE archive_time > 1 AND EXISTS (SELECT 1 FROM copy_counts)"};
 }
 
 Result<LossReport> read_losses(Database& database, std::uint64_t file_number, std::size_t max_count) {

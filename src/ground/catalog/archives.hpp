@@ -7,8 +7,8 @@
 namespace crossflow {
 
 /// Writes or checks the due archives of up to `max_count` sessions in a store that has passed check_store(). Returns
-/// their number. Blocking. Any number of processes may call it. While a tenant has two copies, the other active stores
-/// also get the archives of the stores that have left.
+/// their number. Blocking. Any number of processes may call it. Once any file has had two copies, a second store gets
+/// a mirror of each archive.
 Result<std::size_t> update_archives(Database& database, const StoreTable& locations, const CatalogState& state,
                                     std::size_t store_index, WallTime now, std::size_t max_count);
 /// Repeats update_archives() until no archive is absent or outdated.
@@ -18,6 +18,8 @@ Result<> complete_archives(Database& database, const StoreTable& locations, cons
 Statement make_archive_invalidation(const FileKey& key);
 /// Returns a statement that makes the archives of one store due in another, or again in the same.
 Statement make_archive_move(std::size_t source_index, std::size_t target_index);
+/// Returns a statement that makes update_archives() check each archive and its mirror, after a change of the stores.
+Statement make_mirror_check();
 
 struct LossReport {
   struct File {

@@ -146,10 +146,11 @@ auto CopyRepair::acquire_due_files() -> Result<std::vector<DueFile>> {
         return make_error(ErrorCode::Unavailable, "the stores have changed");
       // A journaled copy stays until its file ID is decided, because a recovery could still let it win.
       const bool is_staging = copy.state == "staging";
-      if (copy.state == "obsolete" ||
-          (is_staging ? copy.is_session_closed : copy.claim_number < file.proposal.claim_number)) {
+      const bool is_own = !is_staging && copy.claim_number == file.proposal.claim_number;
+      const bool has_lost = is_staging ? copy.is_session_closed : copy.claim_number < file.proposal.claim_number;
+      if (copy.state == "obsolete" || has_lost || (!is_own && !state_.stores[copy.store_index].is_in_service())) {
         file.garbage.push_back(std::move(copy));
-      } else if (!is_staging && copy.claim_number == file.proposal.claim_number) {
+      } else if (is_own) {
         file.copies.push_back(std::move(copy));
       } else {
         file.has_pending_copy = true;
@@ -229,7 +230,7 @@ Result<> CopyRepair::verify_stores(const DueFile& file) {
 
 Result<> CopyRepair::remove_objects(DueFile& file) {
   if (file.is_taken) {
-    for (Copy& copy : file.copies) copy.state = copy.attempt_id.empty() ? "obsolete" : "removed";
+    for (Copy& copy : file.copies) copy.state = "removed";
     std::ranges::move(std::exchange(file.copies, {}), std::back_inserter(file.garbage));
   }
   for (const Copy& copy : file.garbage) {

@@ -10,8 +10,8 @@ namespace crossflow {
 inline constexpr std::string_view kCopyColumn =
     " (SELECT MIN(entry) || ',' || MAX(entry) FROM (SELECT CASE own.state WHEN 'removed' THEN ''"
     " ELSE own.store_id || ' ' || own.attempt_id END AS entry FROM copies AS own WHERE own.tenant = files.tenant"
-    " AND own.file_id = files.file_id AND own.claim_number = files.claim_number AND own.attempt_id <> ''"
-    " AND (own.state = 'removed' OR own.state IN ('stored', 'degraded') AND own.store_id IN"
+    " AND own.file_id = files.file_id AND own.claim_number = files.claim_number"
+    " AND (own.state = 'removed' OR own.attempt_id <> '' AND own.state IN ('stored', 'degraded') AND own.store_id IN"
     " (SELECT store_id FROM stores WHERE stores.state IN ('active', 'draining')))) AS entries)";
 /// A query is "SELECT kFileColumns[, more] FROM kFileTables ...".
 inline const std::string kFileColumns =

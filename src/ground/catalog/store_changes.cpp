@@ -13,13 +13,15 @@ Result<Retirement> count_remaining_files(Database& database, BlobStore& store, c
                    database.run_read({{"SELECT tenant FROM tenants"},
                                       {"SELECT COUNT(*) FROM uploads WHERE store_id = $1 AND staging_hash IS NOT NULL",
                                        {row.identity.index}},
-                                      {"SELECT tenant, COUNT(*) FROM copies WHERE due_time IS NOT NULL AND store_id = "
-                                       "$1 AND attempt_id <> '' GROUP BY tenant",
-                                       {row.identity.index}}}));
+                                      // The copy of a proposal that has failed stays behind.
+{"SELECT tenant, COUNT(*), COUNT((SELECT 1 FROM files WHERE files.tenant = copies.tenant AND files.file_id ="
+" copies.file_id AND outcome <> 'lost')) FROM copies WHERE due_time IS NOT NULL AND store_id = $1 AND attempt_id <> '' GROUP BY tenant", {row.identity.index}}}));
   Retirement retirement{.use = row.use, .upload_count = results[1].rows[0][0].get_unsigned()};
   std::map<std::string, std::size_t> copy_counts;
-  for (const SqlRow& tenant : results[2].rows)
-    retirement.copy_count += copy_counts[tenant[0].get_text()] = tenant[1].get_unsigned();
+  for (const SqlRow& tenant : results[2].rows) {
+    copy_counts[tenant[0].get_text()] = tenant[1].get_unsigned();
+    retirement.copy_count += tenant[2].get_unsigned();
+  }
   for (const SqlRow& tenant : results[0].rows) {
     ASSIGN_OR_RETURN(std::size_t count, store.count_releases(tenant[0].get_text()));
     if (store.is_remote()) count -= std::min(count, copy_counts[tenant[0].get_text()]);  // They share one prefix.
@@ -86,7 +88,7 @@ Result<CatalogState> Recovery::change_store(CatalogState state, const StoreRow& 
   const std::size_t index = row.identity.index;
   state.stores.resize(std::max(state.stores.size(), index + 1));
   state.stores[index] = row;
-  statements.push_back(make_epoch_assertion(state.epoch));
+  statements.insert(statements.end(), {make_epoch_assertion(state.epoch), make_mirror_check()});
   RETURN_IF_ERROR(start_epoch(state, state.epoch + 1, std::move(statements)));
   ASSIGN_OR_RETURN(state, open_catalog(known, now));
   if (index < state.stores.size() && state.stores[index].identity == row.identity && state.stores[index].use == row.use)
@@ -153,16 +155,13 @@ Result<Retirement> Recovery::retire_store(std::size_t store_index, bool is_lost,
     return complete_archives(database_, locations_, state, index, now);
   };
   Statements statements;
-  // The other copy of the archives of a store that has left earlier may be in this one.
-  const Statement archive_check{
-      "UPDATE sessions SET archive_time = 1 WHERE archive_time > 1 AND store_id <> archive_store_id"};
 
   if (row.is_in_service() && is_lost) {
     if (checks[store_index]) return make_error(ErrorCode::Conflict, "store {} works, so omit --lost", row.location);
     const std::vector<std::optional<EpochRecord>> records(state.stores.size());
     RETURN_IF_ERROR(challenge_stores(state, {{store_index, ""}}, records, challenge_duration));
     add_store_loss(store_index, statements);
-    statements.insert(statements.end(), {archive_check, make_archive_move(store_index, successor_index)});
+    statements.push_back(make_archive_move(store_index, successor_index));
     row.use = StoreUse::Lost;
     ASSIGN_OR_RETURN(state, change_store(state, row, known, now, statements));
   }
@@ -187,10 +186,11 @@ Result<Retirement> Recovery::retire_store(std::size_t store_index, bool is_lost,
   }
   if (!retirement.is_empty()) return retirement;
   RETURN_IF_ERROR(write_archives(store_index));  // That records what an earlier restore has lost.
-  RETURN_IF_ERROR(write_in_epoch(database_, state.epoch, {make_archive_move(store_index, successor_index)}));
+  RETURN_IF_ERROR(write_in_epoch(database_, state.epoch, {make_archive_move(store_index, successor_index),
+ // An interrupted call can have chosen another successor.
+ {"UPDATE sessions SET archive_store_id = $2 WHERE store_id = $1 AND archive_time = 0", {store_index, successor_index}}}));
   RETURN_IF_ERROR(write_archives(successor_index));
   add_upload_removal(store_index, statements);
-  statements.push_back(archive_check);
   statements.push_back(
       make_assertion("NOT EXISTS (SELECT 1 FROM sessions WHERE store_id = $1 AND (state <> 'closed' OR archive_time = "
                      "0 OR session_id > $2))",

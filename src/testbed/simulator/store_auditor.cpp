@@ -1,7 +1,7 @@
 #include "testbed/simulator/store_auditor.hpp"
 
 #include "base/file_system/file_hash.hpp"
-#include "ground/store/attempt.hpp"
+#include "ground/content/blob_store.hpp"
 
 namespace crossflow {
 namespace {
@@ -49,7 +49,25 @@ void StoreAuditor::check_acknowledgement(const FileKey& key) {
   if (!is_durably_released(key)) {
     report_violation(Promise::VerifiedDelivery, key, "is acknowledged, but is not durable in the store");
   }
-  if (const auto entry = publications_.find(key); entry != publications_.end()) entry->second.is_acknowledged = true;
+  const auto entry = publications_.find(key);
+  if (entry == publications_.end()) return;
+  entry->second.is_acknowledged = true;
+  if (requires_second_copies_ && !has_second_copy(key, entry->second))
+    report_violation(Promise::VerifiedDelivery, key, "is acknowledged, but has no durable second copy");
+}
+
+bool StoreAuditor::has_second_copy(const FileKey& key, const Publication& publication) const {
+  for (std::size_t index = 0; index < environment_.store_count; ++index) {
+    const std::string store = get_simulated_store_directory(index);
+    if (publication.directory.starts_with(store + "/")) continue;
+    const std::string area = fmt::format("{}/{}/{}/{}/", store, kStoreStateDirectory, kObjectArea, key.tenant);
+    for (const std::string& name : file_system_->list_directory(area).value_or(std::vector<std::string>())) {
+      if (!name.starts_with(key.file_id + ".") || !environment_.store_disk.is_durable(area + name)) continue;
+      const std::unique_ptr<File> file = file_system_->open_file(area + name, OpenMode::Read).value();
+      if (compute_file_sha256(*file, 0, *file->get_size()).value() == first_releases_.at(key).sha256) return true;
+    }
+  }
+  return false;
 }
 
 bool StoreAuditor::is_durably_released(const FileKey& key) const {

@@ -20,6 +20,8 @@ class StoreAuditor {
   void audit_store(TimePoint now);
   /// Records a violation unless the file would survive a power loss now, or its tenant has taken it.
   void check_acknowledgement(const FileKey& key);
+  /// Makes check_acknowledgement() also require a durable copy in another store.
+  void require_second_copies() { requires_second_copies_ = true; }
 
   [[nodiscard]] bool is_released(const FileKey& key) const { return first_releases_.contains(key); }
   [[nodiscard]] bool is_durably_released(const FileKey& key) const;
@@ -50,12 +52,14 @@ class StoreAuditor {
   void handle_rename(const std::string& path);
   /// Returns nullopt if the file's directory is absent.
   std::optional<ObservedRelease> read_release(const FileKey& key, const std::string& directory);
+  [[nodiscard]] bool has_second_copy(const FileKey& key, const Publication& publication) const;
   void check_unchanged(const ObservedRelease& release);
   void remove_release(const FileKey& key);
   void report_violation(Promise promise, const FileKey& key, std::string_view problem);
 
   HostEnvironment environment_;
   bool has_payload_;
+  bool requires_second_copies_ = false;
   Random random_;
   TimePoint now_;
   std::unique_ptr<FileSystem> file_system_;

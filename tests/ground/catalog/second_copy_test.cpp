@@ -5,6 +5,7 @@
 #include "ground/catalog/copy_rows.hpp"
 #include "ground/store/release_content.hpp"
 #include "testbed/fault_trials/file_tree.hpp"
+#include "testbed/fault_trials/store_trial.hpp"
 #include "tests/ground/catalog/catalog_site.hpp"
 
 namespace crossflow {
@@ -278,6 +279,14 @@ TEST_P(DirectoryCopyTest, FileWhoseLastCopyIsDamagedIsListedAsLost) {
   repair_copies();
   EXPECT_THAT(list_lost_ids(), testing::ElementsAre("scene"));
   EXPECT_THAT(describe_result(kSmallFile.deliver_file(*store)), HasSubstr("is absent"));
+}
+
+TEST(StoreTrialTest, SeedsBreakNoPromise) {
+  for (std::uint64_t seed = 0; seed < get_seed_count(60); ++seed) {
+    TrialResult result;
+    run_store_trial(seed, result);
+    for (const Violation& violation : result.violations) ADD_FAILURE() << "seed " << seed << ": " << violation.message;
+  }
 }
 
 }  // namespace
