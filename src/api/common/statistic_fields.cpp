@@ -124,6 +124,8 @@ StatisticFields<ReceiverCounters> get_statistic_fields(const ReceiverCounters&) 
       {"store_queue_bytes", Gauge, &Record::store_queue_bytes, "The part of those bytes that is in scratch space."},
       {"slow_stores", Gauge, &Record::slow_stores, "Delivery stores for which a segment has waited over 10 s."},
       {"failed_stores", Gauge, &Record::failed_stores, "Delivery stores that failed while another one worked."},
+      {"degraded_files", Gauge, &Record::degraded_files,
+       "Released files of the fleet that lack one of their two copies."},
       {"is_store_down", Gauge, &Record::is_store_down, "1 while the delivery store fails."},
   };
   return kFields;

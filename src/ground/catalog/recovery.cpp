@@ -23,13 +23,12 @@ Result<> import_store(Database& database, const CatalogLocation& location, const
                       std::size_t store_index) {
   BlobStore& store = *location.store;
   const std::uint64_t end_session_id = state.epoch << kSessionSequenceBits;
-  ASSIGN_OR_RETURN(
-      const StatementResults results,
-      database.run_read(
-          {{"SELECT 1 FROM stores WHERE store_id = $1 AND imported_epoch < $2", {store_index, state.epoch}},
-           {"SELECT node_id, session_id, nonce, state FROM sessions WHERE session_id < $2"
-            " AND (state = 'closed' OR $1 IN (store_id, archive_store_id))",
-            {store_index, end_session_id}}}));
+  ASSIGN_OR_RETURN(const StatementResults results,
+                   database.run_read({{"SELECT 1 FROM stores WHERE store_id = $1 AND imported_epoch < $2",
+                                       {store_index, state.epoch}},
+                                      {"SELECT node_id, session_id, nonce, state FROM sessions WHERE session_id < $2"
+                                       " AND (state = 'closed' OR $1 IN (store_id, archive_store_id))",
+                                       {store_index, end_session_id}}}));
   if (results[0].rows.empty()) return {};
   RETURN_IF_ERROR(record_epoch(database, location, state, store_index));
   // In the order of their IDs, so that a rebuilt release log is roughly in the order of time.

@@ -153,9 +153,10 @@ Result<> SessionCloser::import_journal(const SessionName& session, const SealedJ
   insertions.add_releases();
   if (journal.archived_store_index) {
     statements.push_back({"DELETE FROM journal_gaps WHERE session_id = $1", {id}});
-    statements.push_back({"UPDATE sessions SET store_id = $2, archive_store_id = COALESCE((SELECT store_id FROM stores"
- " WHERE store_id = $2 AND state IN ('active', 'draining')), $3) WHERE session_id = $1",
-                          {id, store_index, store_row_.identity.index}});
+    statements.push_back(
+        {"UPDATE sessions SET store_id = $2, archive_store_id = COALESCE((SELECT store_id FROM stores"
+         " WHERE store_id = $2 AND state IN ('active', 'draining')), $3) WHERE session_id = $1",
+         {id, store_index, store_row_.identity.index}});
   }
   if (journal.last_batch_entry > 0)
     statements.push_back({"DELETE FROM journal_gaps WHERE entry_key = $1", {get_archive_key(session)}});

@@ -9,13 +9,16 @@ namespace {
 
 /// Says what keeps a draining store from its retirement. Fails unless the store is the fleet's.
 Result<Retirement> count_remaining_files(Database& database, BlobStore& store, const StoreRow& row) {
-  ASSIGN_OR_RETURN(const StatementResults results,
-                   database.run_read({{"SELECT tenant FROM tenants"},
-                                      {"SELECT COUNT(*) FROM uploads WHERE store_id = $1 AND staging_hash IS NOT NULL",
-                                       {row.identity.index}},
-                                      // The copy of a proposal that has failed stays behind.
-{"SELECT tenant, COUNT(*), COUNT((SELECT 1 FROM files WHERE files.tenant = copies.tenant AND files.file_id ="
-" copies.file_id AND outcome <> 'lost')) FROM copies WHERE due_time IS NOT NULL AND store_id = $1 AND attempt_id <> '' GROUP BY tenant", {row.identity.index}}}));
+  ASSIGN_OR_RETURN(
+      const StatementResults results,
+      database.run_read(
+          {{"SELECT tenant FROM tenants"},
+           {"SELECT COUNT(*) FROM uploads WHERE store_id = $1 AND staging_hash IS NOT NULL", {row.identity.index}},
+           // The copy of a proposal that has failed stays behind.
+           {"SELECT tenant, COUNT(*), COUNT((SELECT 1 FROM files WHERE files.tenant = copies.tenant AND files.file_id ="
+            " copies.file_id AND outcome <> 'lost')) FROM copies WHERE due_time IS NOT NULL AND store_id = $1 AND "
+            "attempt_id <> '' GROUP BY tenant",
+            {row.identity.index}}}));
   Retirement retirement{.use = row.use, .upload_count = results[1].rows[0][0].get_unsigned()};
   std::map<std::string, std::size_t> copy_counts;
   for (const SqlRow& tenant : results[2].rows) {
@@ -186,9 +189,11 @@ Result<Retirement> Recovery::retire_store(std::size_t store_index, bool is_lost,
   }
   if (!retirement.is_empty()) return retirement;
   RETURN_IF_ERROR(write_archives(store_index));  // That records what an earlier restore has lost.
-  RETURN_IF_ERROR(write_in_epoch(database_, state.epoch, {make_archive_move(store_index, successor_index),
- // An interrupted call can have chosen another successor.
- {"UPDATE sessions SET archive_store_id = $2 WHERE store_id = $1 AND archive_time = 0", {store_index, successor_index}}}));
+  RETURN_IF_ERROR(write_in_epoch(database_, state.epoch,
+                                 {make_archive_move(store_index, successor_index),
+                                  // An interrupted call can have chosen another successor.
+                                  {"UPDATE sessions SET archive_store_id = $2 WHERE store_id = $1 AND archive_time = 0",
+                                   {store_index, successor_index}}}));
   RETURN_IF_ERROR(write_archives(successor_index));
   add_upload_removal(store_index, statements);
   statements.push_back(

@@ -41,6 +41,8 @@ Result<ListedRelease> parse_release(const Json& json) {
   if (!release.record.release || !release.store_location.ends_with(suffix))
     return make_error(ErrorCode::Corrupt, "the API lists {:?}, which is no release", release.store_location);
   release.store_location.resize(release.store_location.size() - suffix.size());
+  for (const Json& copy : json.value("copies", Json::array()))
+    release.copies.emplace_back(copy.at("store"), copy.at("path"));
   const std::string loss = json.value("loss", "");
   release.is_missing = loss == "missing";
   release.is_store_retired = json.value("store_retired", false);

@@ -132,7 +132,8 @@ Result<> run_verify_command(const CatalogAddress& address, const ReleaseOptions&
       return make_error(ErrorCode::Corrupt, "the file is unresolved; see 'crossflow store show'");
     if (release.outcome == FileOutcome::Lost) return make_error(ErrorCode::NotFound, "the file was lost");
     ASSIGN_OR_RETURN(const auto file, stores.open_release(release));
-    return verifier.verify_release(release.record, *file);
+    return stores.read_release(release, *file,
+                               [&](File& content) { return verifier.verify_release(release.record, content); });
   };
   for (const std::string& file_id : options.file_ids) {
     const FileKey key{*options.tenant, file_id};

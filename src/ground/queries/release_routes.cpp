@@ -1,7 +1,9 @@
 #include <fmt/format.h>
 
+#include <nlohmann/json.hpp>
 #include <semaphore>
 
+#include "base/core/json_text.hpp"
 #include "daemon/http/request_parameters.hpp"
 #include "ground/queries/progress_query.hpp"
 #include "ground/queries/release_api.hpp"
@@ -19,6 +21,9 @@ constexpr std::string_view kMetadataPrefix = "metadata.";
 std::string encode_release(const ListedRelease& release) {
   std::string text = encode_located_record(release.record, release.get_location());
   text.pop_back();
+  nlohmann::json copies;
+  for (const auto& [location, path] : release.copies) copies.push_back({{"store", location}, {"path", path}});
+  if (!copies.empty()) text.insert(1, fmt::format(R"("copies":{},)", dump_json(copies)));
   if (release.is_store_retired) text.insert(1, R"("store_retired":true,)");
   if (release.outcome == FileOutcome::Release)
     return release.is_missing ? text.insert(1, R"("loss":"missing",)") : text;

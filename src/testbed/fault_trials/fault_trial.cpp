@@ -7,6 +7,8 @@
 #include "testbed/fault_trials/random_scenario.hpp"
 #include "testbed/fault_trials/random_setup.hpp"
 #include "testbed/fault_trials/simulated_operator.hpp"
+#include "testbed/fault_trials/store_trial.hpp"
+#include "testbed/random_trials/random_choices.hpp"
 #include "testbed/random_trials/seed_runner.hpp"
 #include "testbed/run_record/promise_checker.hpp"
 
@@ -58,6 +60,25 @@ void count_recovery_paths(const RunRecord& record, FaultCounts& counts) {
   }
 }
 
+/// The store trial covers two copies together with the loss of a store's data.
+bool draw_two_copies(std::uint64_t seed, std::size_t store_count, std::span<const OperatorErrorSetup> operator_errors,
+                     Simulation& simulation) {
+  const auto changes_store = [](const OperatorErrorSetup& setup) {
+    return setup.kind >= OperatorErrorKind::StoreEmpty && setup.kind <= OperatorErrorKind::GroundRestored;
+  };
+  if (store_count < 2 || std::ranges::any_of(operator_errors, changes_store) ||
+      RandomChoices(derive_seed(seed, 42)).draw_event(0.5))
+    return false;
+  std::vector<std::string> directories;
+  for (std::size_t index = 0; index < store_count; ++index) directories.push_back(get_simulated_store_directory(index));
+  const std::unique_ptr<FileSystem> file_system = simulation.get_store_disk().mount_observer();
+  const auto store =
+      open_simulated_store(simulation.get_catalog().connect(), *file_system, directories, {.seed = seed});
+  CROSSFLOW_CHECK(store->get_guard().set_copy_count("", 2));
+  simulation.get_store_auditor().require_second_copies();
+  return true;
+}
+
 std::string format_time(std::optional<double> time_s) { return time_s ? fmt::format("at {:.2f} s", *time_s) : "never"; }
 
 std::string format_final_state(Simulation& simulation, const RunRecord& record) {
@@ -94,7 +115,9 @@ std::string format_final_state(Simulation& simulation, const RunRecord& record) 
 TrialResult run_transfer_trial(Scenario& scenario, RandomSetup random_setup,
                                const std::vector<OperatorErrorSetup>& operator_errors) {
   TrialResult result{.log = format_random_setup(scenario, random_setup)};
+  const std::size_t store_count = random_setup.setup.store_count;
   Simulation simulation(scenario, std::move(random_setup.setup));
+  const bool has_two_copies = draw_two_copies(scenario.seed, store_count, operator_errors, simulation);
   OperatorRecord operator_record = run_with_operator(scenario, simulation, operator_errors);
   const RunRecord record = simulation.finish_run();
 
@@ -105,6 +128,7 @@ TrialResult run_transfer_trial(Scenario& scenario, RandomSetup random_setup,
   check_liveness(simulation, scenario, result);
   check_relay_memory(record, result);
   result.counts = simulation.get_fault_counts();
+  result.counts["two_copies"] = has_two_copies ? 1 : 0;
   for (std::size_t index = 0; index < kLinkFaultKindCount; ++index) {
     const auto kind = static_cast<LinkFaultKind>(index);
     result.counts.emplace(to_string(kind), std::ranges::count(random_setup.link_faults, kind, &LinkFault::kind));
@@ -146,6 +170,7 @@ TrialResult run_fault_trial(std::uint64_t seed) {
   if (seed % 4 == 0) run_removal_trial(seed, result);
   run_delivery_trial(seed, result);
   run_command_trial(seed, result);
+  run_store_trial(seed, result);
   return result;
 }
 

@@ -101,10 +101,11 @@ class StoreTrial {
     SimulatedFileSystem& file_system = *node.file_system;
     file_system.set_operation_hook(
         [&, this](std::string_view, const std::string&) { return inject_fault(file_system, ErrorCode::Io); });
-    node.database = catalog_.connect([&, this](std::string_view) { return inject_fault(file_system, ErrorCode::Unavailable); });
+    node.database =
+        catalog_.connect([&, this](std::string_view) { return inject_fault(file_system, ErrorCode::Unavailable); });
     const DeliveryStoreSettings store_settings{.seed = random_()};
-    CatalogSettings settings =
-        make_simulated_settings(node.database, file_system, directories_, store_settings, [this] { return clock_time_; });
+    CatalogSettings settings = make_simulated_settings(node.database, file_system, directories_, store_settings,
+                                                       [this] { return clock_time_; });
     settings.takeover_delay = {};
     settings.open_location = [&, store_settings](const std::string& name) -> Result<CatalogLocation> {
       return CatalogLocation{open_directory_blob_store(file_system, name, store_settings)};
@@ -173,7 +174,8 @@ class StoreTrial {
       std::vector<Digest> hashes;
       for (std::uint32_t index = 0; index < file.get_segment_count(); ++index) {
         const ByteView segment = pieces[0].subspan(index * kSegmentBytes, file.get_segment_size(index));
-        RETURN_IF_ERROR(store.write_segment(file, index, hashes.emplace_back(compute_sha256(segment)), {&segment, 1}, get_time()));
+        RETURN_IF_ERROR(
+            store.write_segment(file, index, hashes.emplace_back(compute_sha256(segment)), {&segment, 1}, get_time()));
       }
       ASSIGN_OR_RETURN(const DeliveryStatus status, store.commit_file(file, hashes, release, get_time()));
       record = status.record;
@@ -239,7 +241,10 @@ class StoreTrial {
       }
       run_maintenance();
     }
-    if (state.use != StoreUse::Retired) return add_violation(Promise::Drain, fmt::format("{} keeps {} uploads, {} copies and files of {} tenants", directories_[index], state.upload_count, state.copy_count, state.release_counts.size()));
+    if (state.use != StoreUse::Retired)
+      return add_violation(Promise::Drain,
+                           fmt::format("{} keeps {} uploads, {} copies and files of {} tenants", directories_[index],
+                                       state.upload_count, state.copy_count, state.release_counts.size()));
     remove_durably(directories_[index]);
     ++result_.counts["stores_retired"];
   }
@@ -261,7 +266,8 @@ class StoreTrial {
     disk_.lose_power();
     catalog_.restore_snapshot(std::move(backup));
     has_lost_transactions_ = true;
-    run_command([&](CatalogGuard& guard) { return guard.adopt_stores(std::nullopt, /*may_create=*/false, lost_index); });
+    run_command(
+        [&](CatalogGuard& guard) { return guard.adopt_stores(std::nullopt, /*may_create=*/false, lost_index); });
   }
 
   /// Runs the background work of the nodes without faults, until the leases have expired and nothing is due.
@@ -316,12 +322,15 @@ class StoreTrial {
       if (file.is_taken && has_own_store && copy_count > 0 && !has_lost_transactions_)
         add_violation(Promise::Drain, file_id + " is taken, but its copy remains");
       if (file.is_taken) continue;
-      if (copy_count < 2) add_violation(Promise::NoLoss, fmt::format("{} has {} copies after the repair", file_id, copy_count));
+      if (copy_count < 2)
+        add_violation(Promise::NoLoss, fmt::format("{} has {} copies after the repair", file_id, copy_count));
       ASSIGN_OR_RETURN(const ListedRelease release, find_release(reader, {kTenant, file_id}));
       ASSIGN_OR_RETURN(const auto content, stores.open_release(release));
       RETURN_IF_ERROR(verify_content(*content, *file.receipt->release));
     }
-    ASSIGN_OR_RETURN(const CopyReport report, acquire_node()->store->repair_copies(get_time()));
+    GroundProcess& node = *acquire_node();
+    RETURN_IF_ERROR(check_stores(node));
+    ASSIGN_OR_RETURN(const CopyReport report, node.store->repair_copies(get_time()));
     if (report.degraded_file_count == 0) return {};
     return make_error(ErrorCode::Corrupt, "{} files are reported as degraded", report.degraded_file_count);
   }
@@ -329,7 +338,8 @@ class StoreTrial {
   /// The catalog must have the document and the row of each earlier round. It then gets and saves those of this one.
   Result<> check_backup() {
     GroundProcess& node = *acquire_node();
-    ASSIGN_OR_RETURN(const auto counts, node.database->read_rows({"SELECT COUNT(*), (SELECT COUNT(*) FROM entitlements) FROM documents"}));
+    ASSIGN_OR_RETURN(const auto counts,
+                     node.database->read_rows({"SELECT COUNT(*), (SELECT COUNT(*) FROM entitlements) FROM documents"}));
     if (counts[0] != SqlRow{round_, round_})
       return make_error(ErrorCode::Corrupt, "the catalog's backup has lost a document or a row");
     RETURN_IF_ERROR(node.database->run_write(

@@ -1,0 +1,240 @@
+"""With two copies, the loss of a store costs no file, also together with the catalog."""
+
+import json
+import os
+import re
+import shutil
+import signal
+import subprocess
+import threading
+from collections import Counter
+from contextlib import nullcontext
+from pathlib import Path
+
+import pytest
+from local_fleet import BINARY, TENANT, run_crossflow, wait_until
+from minio_server import BUCKET
+from postgres_server import PostgresServer
+from test_bucket_restore import list_keys, minio
+from test_catalog_recovery import Site, make_content
+from test_store_access import USER_ID, grant_access
+from test_store_access import pytestmark as needs_root
+from test_store_changes import (add_directory, list_file_ids, list_lost_ids, run_releases, start_chain,
+                                verify_releases)
+from test_store_identity import (list_released_ids, remove_catalog, run_store_command, send_file, wait_for_fault,
+                                 wait_for_link, wait_for_receipt)
+
+__all__ = ["minio"]
+
+
+def list_copies(store):
+    return sorted(store.glob(f".crossflow/objects/{TENANT}/*"))
+
+
+def get_degraded_count(ground):
+    return ground.send_request("GET", "/v1/stores").json["degraded_files"]
+
+
+def list_locations(fleet, store):
+    lines = run_releases(fleet, store, "list", "--json").stdout.splitlines()
+    return [(release["file_id"], Path(release["location"])) for release in map(json.loads, lines)]
+
+
+def take_files(directory):
+    """Returns their contents."""
+    paths = [path for path in directory.rglob("*") if path.is_file() and "/." not in str(path.relative_to(directory.parent))]
+    contents = sorted(path.read_text() for path in paths)
+    for path in paths:
+        path.unlink()
+    return contents
+
+
+def destroy_store(store):
+    """A rename first, because the nodes keep creating files in it."""
+    destroyed = store.rename(store.with_name("destroyed"))
+    wait_until(lambda: shutil.rmtree(destroyed, ignore_errors=True) or not destroyed.exists())
+
+
+def start_pair(fleet, *file_ids):
+    """Returns the ground node and its two stores. The first one has the files, and the second their copies."""
+    ground = start_chain(fleet)
+    assert "store add" in run_store_command(ground, "copies", "2", exit_code=6).stderr
+    stores = [fleet.store_directory, add_directory(fleet, ground, "added")]
+    assert run_store_command(ground, "copies", "2").stdout == "New files of the fleet get 2 copies\n"
+    (stores[1] / TENANT).write_text("")  # No file can be published there.
+    for file_id in file_ids:
+        send_file(fleet, file_id, "--wait")
+    (stores[1] / TENANT).unlink()
+    return ground, stores
+
+
+class CopySite(Site):
+    """Its tenant reads the files of a lost store where the listing names them, unless it has had them."""
+
+    def take_releases(self):
+        super().take_releases()
+        if threading.current_thread() is not threading.main_thread():
+            return
+        locations = list_locations(self.fleet, self.stores[-1])
+        assert Counter(file_id for file_id, _ in locations) == Counter(f"file-{n}" for n in range(self.file_count))
+        for file_id, path in locations:
+            if (number := int(file_id.removeprefix("file-"))) not in self.release_counts:
+                assert path.read_bytes() == make_content(number)
+                self.release_counts[number] += 1
+
+
+@pytest.mark.parametrize("database", ["sqlite", "postgres"])
+def test_no_promise_breaks_when_stores_are_added_retired_and_destroyed_under_load(fleet, database):
+    with PostgresServer() if database == "postgres" else nullcontext() as server:
+        site = CopySite(fleet, server and server.uri)
+        (first, second), (retired, lost) = site.grounds, site.stores
+        fleet.start_nodes()
+        wait_until(lambda: first.send_request("POST", "/v1/stores/copies?count=2").status == 200)
+        with site.run_load():
+            added = [add_directory(fleet, first, name) for name in ("store-2", "store-3")]
+            site.stores = [retired, lost, *added]
+            site.wait_for_receipts()
+            wait_until(lambda: '"retired"' in second.send_request("POST", "/v1/stores/retire?index=0").text,
+                       interval_s=0.5)
+            with site.tenant_lock:
+                site.stores = added
+            destroy_store(retired)
+            wait_until(lambda: len(list_released_ids(lost)) > 30)
+            untaken_ids = list_released_ids(lost)
+            destroy_store(lost)
+            wait_until(lambda: get_degraded_count(first) >= len(untaken_ids))
+            run_store_command(first, "retire", "1", "--lost")
+            second.stop(signal.SIGKILL)
+            second.start()
+            site.wait_for_receipts()
+        wait_until(lambda: get_degraded_count(first) == 0 and first.get_faults() == {})
+        assert list_lost_ids(first) == verify_releases(fleet, added[0]) == set()
+        for store in added:
+            assert untaken_ids <= {path.name.partition(".")[0] for path in list_copies(store)}
+
+
+def test_nothing_is_acknowledged_while_only_one_store_works(fleet):
+    ground, stores = start_pair(fleet, "first")
+    assert "store add" in run_store_command(ground, "retire", "1", exit_code=6).stderr
+    stores[1].rename(fleet.directory / "unmounted")
+    send_file(fleet, "second")
+    wait_until(lambda: "not acknowledged" in ground.get_faults().get("copies", ""))
+    wait_until(lambda: "copies: 2; 1 files lack one" in run_store_command(ground, "show").stdout)
+    assert re.search(r"degraded_files\S* 1$", ground.send_request("GET", "/metrics").text, re.MULTILINE)
+    wait_until(lambda: ground.get_report()["receiver"]["store_errors"] > 3)
+    assert list_file_ids(fleet, stores[0]) == ["first"] and list_released_ids(stores[0]) == {"first"}
+    (fleet.directory / "unmounted").rename(stores[1])
+    wait_for_receipt(fleet, "second")
+    assert len(list_copies(stores[0]) + list_copies(stores[1])) >= 2
+    wait_until(lambda: ground.get_faults() == {} and get_degraded_count(ground) == 0)
+
+
+def test_count_of_a_tenant_overrides_that_of_the_fleet(fleet):
+    ground, stores = start_pair(fleet)
+    for arguments in ["3"], ["0"], ["default"], ["2", "--tenant", "a/b"]:
+        run_store_command(ground, "copies", *arguments, exit_code=2)
+    run_store_command(ground, "copies", "1", "--tenant", TENANT)
+    assert f"copies: 2, 1 for {TENANT};" in run_store_command(ground, "show").stdout
+    send_file(fleet, "single", "--wait")
+    run_store_command(ground, "copies", "default", "--tenant", TENANT)
+    send_file(fleet, "double", "--wait")
+    assert [path.name.partition(".")[0] for store in stores for path in list_copies(store)] == ["double"]
+
+
+@pytest.mark.parametrize("fault", ["damaged", "down", "lost"])
+def test_readers_use_the_copy_and_a_delivery_removes_both(fleet, fault):
+    ground, stores = start_pair(fleet, "scene")
+    [(_, original)] = list_locations(fleet, stores[1])
+    content = original.read_bytes()
+    if fault == "damaged":
+        original.write_bytes(bytes(len(content)))
+    else:
+        stores[0].rename(fleet.directory / "unmounted")
+    if fault == "lost":
+        run_store_command(ground, "retire", "0", "--lost")
+    for index, source in enumerate([["--store", stores[1]], ["--socket", ground.socket_path]]):
+        output = run_crossflow("releases", "fetch", "--ca", "keys/ca.crt", "--output", str(index), *source,
+                               cwd=fleet.directory)
+        assert ("using its copy" in output.stderr) == (fault != "lost")
+        assert (fleet.directory / str(index) / TENANT / "scene" / original.name).read_bytes() == content
+    (fleet.directory / "inbox").mkdir()
+    run_releases(fleet, stores[1], "deliver", "--tenant", TENANT, "--to", "inbox")
+    assert take_files(fleet.directory / "inbox") == ["scene"]
+    if fault == "down":
+        (fleet.directory / "unmounted").rename(stores[0])
+    assert len(list_copies(stores[1])) == 1
+    run_releases(fleet, stores[1], "deliver", "--tenant", TENANT, "--to", "inbox", "--remove-after", "0s")
+    wait_until(lambda: not original.exists() and not list_copies(stores[1]))
+    assert list_lost_ids(ground) == set()
+
+
+def test_catalog_is_rebuilt_from_the_store_that_survives(fleet):
+    ground, stores = start_pair(fleet, "delivered")
+    (fleet.directory / "inbox").mkdir()
+    deliver = "deliver", "--tenant", TENANT, "--to", "inbox"
+    run_releases(fleet, stores[1], *deliver)
+    wait_until(lambda: all(list(store.glob(".crossflow/backups/changes/*/[!.]*")) for store in stores))
+    send_file(fleet, "waiting", "--wait")
+    ground.stop(signal.SIGKILL)
+    remove_catalog(fleet)
+    destroy_store(stores[0])
+    take_files(fleet.directory / "inbox")
+    ground.settings["store"]["locations"].append(stores[1])
+    ground.start()
+    wait_for_link(ground)
+    run_store_command(ground, "adopt", "--lost", "0")
+    assert list_file_ids(fleet, stores[1]) == ["delivered", "waiting"] and verify_releases(fleet, stores[1]) == set()
+    run_releases(fleet, stores[1], *deliver)
+    assert take_files(fleet.directory / "inbox") == ["waiting"]
+    wait_for_fault(ground, "not acknowledged")
+    third = add_directory(fleet, ground, "third")
+    wait_until(lambda: len(list_copies(third)) == 2 and get_degraded_count(ground) == 0)
+    send_file(fleet, "delivered", "--wait")
+    assert list_lost_ids(ground) == set() and "delivered" not in list_released_ids(third) | list_released_ids(stores[1])
+
+
+def test_large_file_has_a_copy_in_a_bucket_and_is_repaired_from_it(fleet, minio):
+    fleet.start_nodes()
+    ground = fleet.nodes["ground"]
+    send_file(fleet, "single", "--wait")
+    added = add_directory(fleet, ground, "added")
+    run_store_command(ground, "copies", "2", "--tenant", TENANT)
+    path = fleet.directory / "large"
+    path.write_bytes(os.urandom(20 << 20))
+    file_ids = []
+    while not list_released_ids(added) or not list_copies(added):
+        file_ids.append(f"large-{len(file_ids)}")
+        run_crossflow("send", path, "--tenant", TENANT, "--file-id", file_ids[-1], "--wait", "--socket",
+                      fleet.nodes["source"].socket_path)
+    assert len(list_keys(minio, "objects")) == 1 + len(file_ids)
+    destroy_store(added)
+    third = add_directory(fleet, ground, "third")
+    run_store_command(ground, "retire", "1", "--lost")
+    wait_until(lambda: len(list_copies(third)) == len(file_ids) and get_degraded_count(ground) == 0)
+    assert all(copy.read_bytes() == path.read_bytes() for copy in list_copies(third))
+    run_releases(fleet, third, "verify", "--ca", "keys/ca.crt", env=os.environ | minio.client_environment)
+    assert list_lost_ids(ground) == set()
+
+
+@needs_root
+def test_tenant_fetches_the_files_of_a_lost_store_from_its_private_copies(fleet):
+    ground, stores = start_pair(fleet, "scene")
+    fleet.directory.chmod(0o755)
+    shutil.copy(BINARY, fleet.directory)
+    shutil.copy(fleet.directory / "keys/ca.crt", fleet.directory)
+    _, group_id = grant_access(fleet, stores[1])
+    (fleet.directory / "home").mkdir()
+    os.chown(fleet.directory / "home", USER_ID, USER_ID)
+
+    def run_as_user(command, *group_ids):
+        return subprocess.run(command, shell=True, cwd=fleet.directory / "home", capture_output=True, user=USER_ID,
+                              group=USER_ID, extra_groups=group_ids).returncode
+
+    destroy_store(stores[0])
+    run_store_command(ground, "retire", "0", "--lost")
+    command = f"../{BINARY.name} releases fetch --store ../added --tenant {TENANT} --ca ../ca.crt --output ."
+    wait_until(lambda: run_as_user(command, group_id) == 0, interval_s=0.2)
+    assert take_files(fleet.directory / "home") == ["scene"]
+    [copy] = list_copies(stores[1])
+    assert run_as_user(f"cat {copy}") != 0 and run_as_user(f"rm -f {copy}", group_id) != 0
+    assert copy.parent.stat().st_mode & 0o007 == 0
