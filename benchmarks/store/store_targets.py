@@ -40,7 +40,7 @@ WORKLOADS = ["1:1e3", "20000:1e3", "2000:1e6", "80:50e6", "12:500e6", "1:4e9"]
 
 
 @contextmanager
-def attach_s3_store(ground: Node, request_log_path: Path) -> Iterator[None]:
+def attach_s3_store(ground: Node, request_log_path: Path, store_count: int = 1) -> Iterator[None]:
     with ExitStack() as cleanup:
         minio = MinioServer(Path(cleanup.enter_context(tempfile.TemporaryDirectory(dir="/dev/shm"))))
         cleanup.callback(minio.kill_process)
@@ -50,7 +50,8 @@ def attach_s3_store(ground: Node, request_log_path: Path) -> Iterator[None]:
         log = cleanup.enter_context(request_log_path.open("a"))
         proxy = cleanup.enter_context(subprocess.Popen([BINARY.parent / "s3_latency_proxy", *arguments], stdout=log))
         cleanup.callback(proxy.kill)
-        ground.settings["store"] = {"locations": [f"s3://{BUCKET}"]}
+        prefixes = [f"/{index}" for index in range(store_count)] if store_count > 1 else [""]
+        ground.settings["store"] = {"locations": [f"s3://{BUCKET}{prefix}" for prefix in prefixes]}
         ground.environment = minio.client_environment | {"AWS_ENDPOINT_URL_S3": f"http://127.0.0.1:{port}"}
         ground.start()
         ground.environment = minio.client_environment  # The verification bypasses the proxy.
@@ -122,8 +123,13 @@ def run_case(fleet: LocalFleet, case: str, options: argparse.Namespace) -> dict[
     sources = add_sources(fleet, min(options.source_count, file_count), options)
     file_count -= file_count % len(sources)
     request_log_path = fleet.directory / "requests.log"
-    with attach_s3_store(ground, request_log_path) if store_kind == "s3" else nullcontext():
+    for index in range(1, options.store_count):
+        ground.settings["store"]["locations"].append(fleet.directory / f"store-{index}")
+        ground.settings["store"]["locations"][-1].mkdir()
+    with attach_s3_store(ground, request_log_path, options.store_count) if store_kind == "s3" else nullcontext():
         fleet.start_nodes()
+        if options.copies > 1:
+            wait_until(lambda: ground.send_request("POST", f"/v1/stores/copies?count={options.copies}").status == 200)
         with ThreadPoolExecutor() as executor:
             list(executor.map(lambda source: spool_files(source, file_count // len(sources), file_bytes), sources))
         time.sleep(1.5)  # The node opens the store, and ends its first collection.
@@ -148,6 +154,8 @@ def main() -> None:
     parser.add_argument("--repeats", type=int, default=1)
     parser.add_argument("--directory", type=Path, help="for inputs, spools and a directory store; default $TMPDIR")
     parser.add_argument("--source-count", type=int, default=4)
+    parser.add_argument("--store-count", type=int, default=1, help="on one volume or in one bucket")
+    parser.add_argument("--copies", type=int, choices=[1, 2], default=1)
     parser.add_argument("--rate-mbps", type=float, default=16_000, help="of all downlinks together")
     parser.add_argument("--mtu", type=int, default=9000)
     options = parser.parse_args()

@@ -20,6 +20,14 @@ bool is_conflict(const std::optional<Error>& error) { return error && error->cod
 
 }  // namespace
 
+StoreIndices CatalogReport::list_failed_stores() const {
+  StoreIndices indices;
+  for (std::size_t index = 0; index < stores.size(); ++index) {
+    if (stores[index].fault) indices.insert(index);
+  }
+  return indices;
+}
+
 CatalogGuard::CatalogGuard(const CatalogSettings& settings, TransactionGroup& transactions, StoreSelector& selector,
                            NodeId node, std::uint64_t seed)
     : settings_(settings),

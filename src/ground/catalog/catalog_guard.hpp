@@ -39,6 +39,8 @@ struct CatalogReport {
   std::optional<Error> fault;
   std::vector<Store> stores;
   CopyCounts copy_counts;
+
+  [[nodiscard]] StoreIndices list_failed_stores() const;
 };
 
 /// Thread-safe. It opens the catalog on demand, and a fault lasts until a check succeeds.

@@ -88,6 +88,8 @@ class CatalogStore final : public DeliveryStore {
   FileLocks commit_locks_;
   std::mutex mutex_;
   std::set<FileKey> hashed_files_;  // Those whose hash is being computed.
+  std::atomic<std::uint64_t> degraded_file_count_ = 0;
+  std::atomic<TimePoint> next_count_time_ = TimePoint::min();
 };
 
 }  // namespace crossflow

@@ -16,18 +16,21 @@ constexpr double kMinCopyBytesPerSecond = 20e6;
 constexpr Duration kRetryInterval = 3s;
 /// A file is checked again after a quarter of its age, so it costs a few dozen checks and then one a day.
 constexpr Duration kMaxCheckInterval = 24h;
+/// The deletion of a whole store can remove its files before its records, which then make it fail its check.
+constexpr Duration kRemovalDelay = 1min;
 constexpr std::size_t kRequiredCopyCount = 2;
 
 constexpr char kHasKey[] = "tenant = $1 AND file_id = $2";
 
+Duration get_age_interval(const LedgerRecord& record, WallTime now) {
+  const Duration age = record.release ? now - record.release->release_time : Duration();
+  return std::clamp(age / 4, kMinCopyCheckInterval, kMaxCheckInterval);
+}
+
 }  // namespace
 
 Result<CopyReport> CopyRepair::check_due_files() {
-  const CatalogReport health = guard_.get_report();
-  StoreIndices failed_indices;
-  for (std::size_t index = 0; index < health.stores.size(); ++index) {
-    if (health.stores[index].fault) failed_indices.insert(index);
-  }
+  const StoreIndices failed_indices = guard_.get_report().list_failed_stores();
   ASSIGN_OR_RETURN(std::vector<DueFile> files, acquire_due_files());
   for (std::size_t index = 0; !files.empty() && index < state_.stores.size(); ++index) {
     const StoreRow& row = state_.stores[index];
@@ -57,12 +60,12 @@ Result<CopyReport> CopyRepair::check_due_files() {
     }
     update_rows(file);
     const bool has_source = file.has_original || std::ranges::count(file.copies, Presence::Intact, &Copy::presence) > 0;
-    if (const StoreIndices holders = list_holders(file); has_source && holders.size() < kRequiredCopyCount)
+    if (const StoreIndices holders = list_holders(file); has_source && !file.is_newly_absent && holders.size() < kRequiredCopyCount)
       degraded_files[holders].push_back(&file);
     return {};
   });
 
-  CopyReport report{.has_more = !files.empty()};
+  CopyReport report;
   const auto get_retry = [&](const FileKey& key, Duration delay) {
     return Statement{fmt::format("UPDATE copies SET due_time = $3 WHERE {} AND due_time IS NOT NULL", kHasKey),
                      {key.tenant, key.file_id, encode_stored_time(now_ + delay)}};
@@ -70,35 +73,34 @@ Result<CopyReport> CopyRepair::check_due_files() {
   Statements statements;
   for (std::size_t index = 0; index < files.size(); ++index) {
     if (results[index]) {
+      report.has_more = true;
       std::ranges::move(files[index].updates, std::back_inserter(statements));
     } else {
       report.error = results[index].error();
-      statements.push_back(get_retry(files[index].key, kMinCopyCheckInterval));
+      statements.push_back(get_retry(files[index].key, get_retry_interval(files[index])));
     }
   }
   if (!statements.empty()) RETURN_IF_ERROR(write_in_epoch(database_, state_.epoch, std::exchange(statements, {})));
   for (const auto& [holders, group] : degraded_files) {
     const Result<> result = copy_files(group);
-    if (!result) report.error = result.error();
+    if (!result) report = {.error = result.error()};
     for (DueFile* file : group) {
       std::ranges::move(file->updates, std::back_inserter(statements));
       statements.push_back(get_retry(file->key, result ? 0s : kRetryInterval));
     }
   }
   if (!statements.empty()) RETURN_IF_ERROR(write_in_epoch(database_, state_.epoch, std::move(statements)));
-  report.has_more &= !report.error;
-  ASSIGN_OR_RETURN(report.degraded_file_count, count_degraded_files(database_, failed_indices));
   return report;
 }
 
 auto CopyRepair::acquire_due_files() -> Result<std::vector<DueFile>> {
   static const std::string kFileQuery = fmt::format(
-      "SELECT {}, claim_number, file_number, copy_id FROM {} LEFT JOIN sessions"
+      "SELECT {}, claim_number, file_number, copy_id, entry_number FROM {} LEFT JOIN sessions"
       " ON sessions.session_id = files.session_id WHERE {} AND outcome <> 'lost'",
       kFileColumns, kFileTables, kHasKey);
   static const std::string kCopyQuery = fmt::format(
-      "SELECT attempt_id, copies.store_id, claim_number, copies.state, sessions.state = 'closed', session_id, copy_id"
-      " FROM copies LEFT JOIN sessions USING (session_id) WHERE {} ORDER BY attempt_id",
+      "SELECT attempt_id, copies.store_id, claim_number, copies.state, sessions.state = 'closed', session_id, copy_id,"
+      " absence_time FROM copies LEFT JOIN sessions USING (session_id) WHERE {} ORDER BY attempt_id",
       kHasKey);
   const std::int64_t now = encode_stored_time(now_);
   ASSIGN_OR_RETURN(
@@ -138,10 +140,11 @@ auto CopyRepair::acquire_due_files() -> Result<std::vector<DueFile>> {
       file.proposal = {.record = file.row->record, .claim_number = file_rows[0][kFileColumnCount].get_unsigned()};
       file.file_number = file_rows[0][kFileColumnCount + 1];
       file.copy_id = file_rows[0][kFileColumnCount + 2].get_text();
+      file.is_confirmed = file_rows[0][kFileColumnCount + 3] == 0;
     }
     for (const SqlRow& row : copy_rows) {
       Copy copy{row[0].get_text(),         row[1].get_unsigned(), row[2].get_unsigned(), row[3].get_text(),
-                row[4].get_integer() != 0, row[5].get_unsigned(), row[6].get_text()};
+                row[4].get_integer() != 0, row[5].get_unsigned(), row[6].get_text(), row[7].get_integer()};
       if (copy.store_index >= state_.stores.size() || file.proposal.record.store_index >= state_.stores.size())
         return make_error(ErrorCode::Unavailable, "the stores have changed");
       // A journaled copy stays until its file ID is decided, because a recovery could still let it win.
@@ -191,12 +194,20 @@ Result<> CopyRepair::inspect_file(DueFile& file) {
                                                                                         : presence == Presence::Intact);
     file.has_original = is_proven && presence == Presence::Intact;
     file.is_taken = is_proven && presence == Presence::Absent;
-    if (file.is_taken) return {};
+    if (file.is_taken && (file.is_confirmed || !state_.stores[record.store_index].is_in_service())) return {};
   }
   for (Copy& copy : file.copies) {
     if (copy.attempt_id.empty()) continue;
     ASSIGN_OR_RETURN(copy.presence,
                      probe_object(copy.store_index, get_copy_path({file.key, copy.attempt_id}), record.release->size));
+  }
+  if (file.is_taken) {
+    file.is_newly_absent = std::ranges::any_of(file.copies, [&](const Copy& copy) {
+      return copy.presence == Presence::Intact && state_.stores[copy.store_index].use == StoreUse::Active &&
+             (copy.absence_time == 0 || now_ < parse_stored_time(copy.absence_time) + kRemovalDelay);
+    });
+    file.is_taken = !file.is_newly_absent;
+    return {};
   }
   // After a rebuild, the journal names copies that were removed together with their file.
   const auto is_removed = [&](const Copy& copy) {
@@ -253,6 +264,14 @@ StoreIndices CopyRepair::list_holders(const DueFile& file) const {
   return holders;
 }
 
+Duration CopyRepair::get_retry_interval(const DueFile& file) const {
+  // The files of a store that is down must not keep the others from their checks.
+  const bool is_routine = file.garbage.empty() && !file.is_confirmed && std::ranges::all_of(file.copies, [&](const Copy& copy) {
+    return copy.state == "stored" && state_.stores[copy.store_index].use == StoreUse::Active;
+  });
+  return is_routine ? get_age_interval(file.proposal.record, now_) : kMinCopyCheckInterval;
+}
+
 void CopyRepair::update_rows(DueFile& file) const {
   const auto& [tenant, file_id] = file.key;
   const auto update_row = [&](const Copy& copy, const char* sql, std::initializer_list<SqlValue> values = {}) {
@@ -260,10 +279,6 @@ void CopyRepair::update_rows(DueFile& file) const {
         Statement{fmt::format("{} WHERE {} AND attempt_id = $3", sql, kHasKey), {tenant, file_id, copy.attempt_id}});
     statement.parameters.insert(statement.parameters.end(), values);
   };
-  const auto& release = file.proposal.record.release;
-  const Duration age = release ? now_ - release->release_time : Duration();
-  const std::int64_t next_time =
-      encode_stored_time(now_ + std::clamp(age / 4, kMinCopyCheckInterval, kMaxCheckInterval));
   if (file.has_pending_copy) {
     file.updates.push_back({fmt::format("UPDATE copies SET due_time = $3 WHERE {} AND due_time IS NOT NULL", kHasKey),
                             {tenant, file_id, encode_stored_time(now_ + kMinCopyCheckInterval)}});
@@ -272,7 +287,14 @@ void CopyRepair::update_rows(DueFile& file) const {
     update_row(copy, file.is_taken && copy.state == "removed" && copy.claim_number == file.proposal.claim_number
                          ? "UPDATE copies SET state = 'removed', due_time = NULL"
                          : "DELETE FROM copies");
-  if (file.copies.empty()) return;
+  if (file.is_newly_absent) {
+    for (const Copy& copy : file.copies) {
+      const WallTime absence_time = copy.absence_time != 0 ? parse_stored_time(copy.absence_time) : now_;
+      update_row(copy, "UPDATE copies SET absence_time = $4, due_time = $5",
+                 {encode_stored_time(absence_time), encode_stored_time(absence_time + kRemovalDelay)});
+    }
+  }
+  if (file.copies.empty() || file.is_newly_absent) return;
 
   const bool has_intact_copy = std::ranges::count(file.copies, Presence::Intact, &Copy::presence) > 0;
   if (!file.has_original && !file.row->lacks_original) {
@@ -296,8 +318,8 @@ void CopyRepair::update_rows(DueFile& file) const {
     const bool is_needed = is_intact && state_.stores[copy.store_index].use == StoreUse::Active &&
                            kept_indices.size() < kRequiredCopyCount && kept_indices.insert(copy.store_index).second;
     if (is_complete) {
-      update_row(copy, "UPDATE copies SET state = $4, due_time = $5",
-                 {is_needed ? "stored" : "obsolete", is_needed ? next_time : 0});
+      update_row(copy, "UPDATE copies SET state = $4, due_time = $5, absence_time = 0",
+                 {is_needed ? "stored" : "obsolete", is_needed ? encode_stored_time(now_ + get_age_interval(file.proposal.record, now_)) : 0});
       file.updates.back().sql += " AND state IN ('stored', 'degraded')";
     } else if (!file.has_original && !has_intact_copy) {
       update_row(copy, "DELETE FROM copies");  // The file is lost. A damaged object stays for its operator.

@@ -8,7 +8,7 @@
 namespace crossflow {
 
 struct CopyReport {
-  std::uint64_t degraded_file_count = 0;
+  std::uint64_t degraded_file_count = 0;  ///< CatalogStore sets it.
   std::optional<Error> error;  ///< Why a file could not be checked or repaired.
   bool has_more = false;       ///< Further files are due.
 };
@@ -40,6 +40,7 @@ class CopyRepair {
     bool is_session_closed = false;
     std::uint64_t session_id = 0;
     std::string copy_id;  ///< Of its session.
+    std::int64_t absence_time = 0;
     Presence presence = Presence::Absent;
   };
   struct DueFile {
@@ -47,11 +48,13 @@ class CopyRepair {
     std::optional<FileRow> row;
     Proposal proposal;
     SqlValue file_number;
+    bool is_confirmed = false;  ///< By a delivery or an operator.
     std::string copy_id;       ///< Of its session.
     std::vector<Copy> copies;  ///< Those of the row's proposal.
     std::vector<Copy> garbage;
     bool has_original = false;
     bool is_taken = false;
+    bool is_newly_absent = false;  ///< It counts as taken if a later check agrees.
     bool has_pending_copy = false;  ///< Its writer is still working, or its file ID is undecided.
     Statements updates;
   };
@@ -64,6 +67,7 @@ class CopyRepair {
   Result<> verify_stores(const DueFile& file);
   Result<> remove_objects(DueFile& file);
   void update_rows(DueFile& file) const;
+  [[nodiscard]] Duration get_retry_interval(const DueFile& file) const;
   /// Returns the stores that hold the content of `file` and stay in service.
   [[nodiscard]] StoreIndices list_holders(const DueFile& file) const;
   /// Adds one copy to each of `files`, which have the same holders.

@@ -17,7 +17,7 @@ Statement make_copy_insertion(const Proposal& copy, std::size_t store_index, std
                               const char* state, std::int64_t due_time) {
   const LedgerRecord& record = copy.record;
   return {
-      "INSERT INTO copies VALUES ($1, $2, $3, $4, $5, $6, $7, $8, $9, $10) ON CONFLICT (tenant, file_id, attempt_id)"
+      "INSERT INTO copies VALUES ($1, $2, $3, $4, $5, $6, $7, $8, $9, $10, 0) ON CONFLICT (tenant, file_id, attempt_id)"
       " DO UPDATE SET origin_store_id = $6, claim_number = $7, state = $9, due_time = $10"
       " WHERE copies.state = 'staging'",
       {record.key.file.tenant, record.key.file.file_id, copy.copy_attempt_id, store_index, session_id,
@@ -36,7 +36,7 @@ void add_copy_import(const Proposal& proposal, std::size_t store_index, std::uin
          {tenant, file_id, proposal.claim_number}});
   } else if (proposal.has_copy && proposal.record.release) {
     statements.push_back(
-        {"INSERT INTO copies SELECT $1, $2, '', $3, 0, $3, $4, '', 'degraded', 0 WHERE NOT EXISTS (SELECT 1 FROM copies"
+        {"INSERT INTO copies SELECT $1, $2, '', $3, 0, $3, $4, '', 'degraded', 0, 0 WHERE NOT EXISTS (SELECT 1 FROM copies"
          " WHERE tenant = $1 AND file_id = $2 AND claim_number = $4) ON CONFLICT (tenant, file_id, attempt_id)"
          " DO UPDATE SET claim_number = $4 WHERE copies.claim_number < $4",
          {tenant, file_id, store_index, proposal.claim_number}});

@@ -117,6 +117,7 @@ CREATE TABLE IF NOT EXISTS copies (
   product TEXT NOT NULL,
   state TEXT NOT NULL CHECK (state IN ('staging', 'stored', 'degraded', 'removed', 'obsolete')),
   due_time BIGINT,                      -- Of the next check. NULL once the content is no longer needed.
+  absence_time BIGINT NOT NULL,         -- Since when the checks have not found the original, or 0.
   PRIMARY KEY (tenant, file_id, attempt_id)
 ) /* WITHOUT ROWID */;
 CREATE INDEX IF NOT EXISTS due_copies ON copies (due_time) WHERE due_time IS NOT NULL;

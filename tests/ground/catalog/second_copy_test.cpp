@@ -181,6 +181,7 @@ TEST_P(SecondCopyTest, TakenFileLosesItsCopyAndIsNotLostWithItsStore) {
     EXPECT_EQ(list_holders(kSmallFile).size(), 2);
     site->take_releases(kKey, kSmallFile.release.name);
     repair_copies();
+    repair_copies();
     EXPECT_THAT(list_holders(kSmallFile), testing::IsEmpty());
     lose_store(record.store_index, loses_catalog);
     EXPECT_EQ(repair_copies().degraded_file_count, 0);
@@ -260,6 +261,18 @@ TEST_P(DirectoryCopyTest, RestoredStoreDoesNotCostAFileItsCopy) {
   EXPECT_EQ(list_holders(kSmallFile).size(), 2);
   EXPECT_THAT(list_lost_ids(), testing::IsEmpty());
   EXPECT_EQ(require_value(kSmallFile.deliver_file(*store)), record);
+}
+
+TEST_P(DirectoryCopyTest, CheckDuringTheDeletionOfAStoreRemovesNoCopy) {
+  start_site();
+  const std::size_t index = require_value(kSmallFile.deliver_file(*store)).store_index;
+  require_value(remove_tree(*site->observer, CatalogSite::get_directory(index) + "/acme"));
+  repair_copies();
+  require_value(remove_tree(*site->observer, CatalogSite::get_directory(index)));
+  repair_copies();
+  lose_store(index, /*loses_catalog=*/false);
+  repair_copies();
+  EXPECT_EQ(list_holders(kSmallFile).size(), 1);
 }
 
 TEST_P(DirectoryCopyTest, DeletedCopyIsReplaced) {
