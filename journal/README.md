@@ -88,6 +88,7 @@ Before [One ledger](one-ledger.md), the ledger consisted of files in the stores.
 - [A review of the catalog on real processes](catalog-review.md)
 - [The catalog as the default: its location, restarts, losses and stores](catalog-operations.md)
 - [The catalog's backup in its stores, and a second review](catalog-second-review.md)
+- [Two copies](two-copies.md)
 - [One ledger](one-ledger.md)
 - [Migrating the stores of earlier versions](migration.md)
 - [Store format 2: verified bytes, proved publications and few requests](store-format-2.md)

@@ -248,7 +248,8 @@ Result<CopyReport> CatalogStore::repair_copies(WallTime now) {
     file.is_missing = file.lacks_original;  // A copy proves nothing about the original.
     return prove_release(*state, file, rows[0], /*may_write=*/true);
   };
-  ASSIGN_OR_RETURN(CopyReport report, CopyRepair(database_, guard_, selector_, *state, prove_file, now).check_due_files());
+  ASSIGN_OR_RETURN(CopyReport report,
+                   CopyRepair(database_, guard_, selector_, *state, prove_file, now).check_due_files());
   // The count reads every degraded file, so it may take only a tenth of a repair's time.
   if (const TimePoint start_time = catalog_settings_.read_clock(); start_time >= next_count_time_.load()) {
     ASSIGN_OR_RETURN(degraded_file_count_, count_degraded_files(database_, guard_.get_report().list_failed_stores()));

@@ -60,7 +60,8 @@ Result<CopyReport> CopyRepair::check_due_files() {
     }
     update_rows(file);
     const bool has_source = file.has_original || std::ranges::count(file.copies, Presence::Intact, &Copy::presence) > 0;
-    if (const StoreIndices holders = list_holders(file); has_source && !file.is_newly_absent && holders.size() < kRequiredCopyCount)
+    if (const StoreIndices holders = list_holders(file);
+        has_source && !file.is_newly_absent && holders.size() < kRequiredCopyCount)
       degraded_files[holders].push_back(&file);
     return {};
   });
@@ -144,7 +145,7 @@ auto CopyRepair::acquire_due_files() -> Result<std::vector<DueFile>> {
     }
     for (const SqlRow& row : copy_rows) {
       Copy copy{row[0].get_text(),         row[1].get_unsigned(), row[2].get_unsigned(), row[3].get_text(),
-                row[4].get_integer() != 0, row[5].get_unsigned(), row[6].get_text(), row[7].get_integer()};
+                row[4].get_integer() != 0, row[5].get_unsigned(), row[6].get_text(),     row[7].get_integer()};
       if (copy.store_index >= state_.stores.size() || file.proposal.record.store_index >= state_.stores.size())
         return make_error(ErrorCode::Unavailable, "the stores have changed");
       // A journaled copy stays until its file ID is decided, because a recovery could still let it win.
@@ -266,9 +267,10 @@ StoreIndices CopyRepair::list_holders(const DueFile& file) const {
 
 Duration CopyRepair::get_retry_interval(const DueFile& file) const {
   // The files of a store that is down must not keep the others from their checks.
-  const bool is_routine = file.garbage.empty() && !file.is_confirmed && std::ranges::all_of(file.copies, [&](const Copy& copy) {
-    return copy.state == "stored" && state_.stores[copy.store_index].use == StoreUse::Active;
-  });
+  const bool is_routine =
+      file.garbage.empty() && !file.is_confirmed && std::ranges::all_of(file.copies, [&](const Copy& copy) {
+        return copy.state == "stored" && state_.stores[copy.store_index].use == StoreUse::Active;
+      });
   return is_routine ? get_age_interval(file.proposal.record, now_) : kMinCopyCheckInterval;
 }
 
@@ -319,7 +321,8 @@ void CopyRepair::update_rows(DueFile& file) const {
                            kept_indices.size() < kRequiredCopyCount && kept_indices.insert(copy.store_index).second;
     if (is_complete) {
       update_row(copy, "UPDATE copies SET state = $4, due_time = $5, absence_time = 0",
-                 {is_needed ? "stored" : "obsolete", is_needed ? encode_stored_time(now_ + get_age_interval(file.proposal.record, now_)) : 0});
+                 {is_needed ? "stored" : "obsolete",
+                  is_needed ? encode_stored_time(now_ + get_age_interval(file.proposal.record, now_)) : 0});
       file.updates.back().sql += " AND state IN ('stored', 'degraded')";
     } else if (!file.has_original && !has_intact_copy) {
       update_row(copy, "DELETE FROM copies");  // The file is lost. A damaged object stays for its operator.

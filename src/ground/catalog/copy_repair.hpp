@@ -9,8 +9,8 @@ namespace crossflow {
 
 struct CopyReport {
   std::uint64_t degraded_file_count = 0;  ///< CatalogStore sets it.
-  std::optional<Error> error;  ///< Why a file could not be checked or repaired.
-  bool has_more = false;       ///< Further files are due.
+  std::optional<Error> error;             ///< Why a file could not be checked or repaired.
+  bool has_more = false;                  ///< Further files are due.
 };
 
 /// Checks one page of due files. Blocking.
@@ -49,12 +49,12 @@ class CopyRepair {
     Proposal proposal;
     SqlValue file_number;
     bool is_confirmed = false;  ///< By a delivery or an operator.
-    std::string copy_id;       ///< Of its session.
-    std::vector<Copy> copies;  ///< Those of the row's proposal.
+    std::string copy_id;        ///< Of its session.
+    std::vector<Copy> copies;   ///< Those of the row's proposal.
     std::vector<Copy> garbage;
     bool has_original = false;
     bool is_taken = false;
-    bool is_newly_absent = false;  ///< It counts as taken if a later check agrees.
+    bool is_newly_absent = false;   ///< It counts as taken if a later check agrees.
     bool has_pending_copy = false;  ///< Its writer is still working, or its file ID is undecided.
     Statements updates;
   };

@@ -36,7 +36,8 @@ void add_copy_import(const Proposal& proposal, std::size_t store_index, std::uin
          {tenant, file_id, proposal.claim_number}});
   } else if (proposal.has_copy && proposal.record.release) {
     statements.push_back(
-        {"INSERT INTO copies SELECT $1, $2, '', $3, 0, $3, $4, '', 'degraded', 0, 0 WHERE NOT EXISTS (SELECT 1 FROM copies"
+        {"INSERT INTO copies SELECT $1, $2, '', $3, 0, $3, $4, '', 'degraded', 0, 0 WHERE NOT EXISTS (SELECT 1 FROM "
+         "copies"
          " WHERE tenant = $1 AND file_id = $2 AND claim_number = $4) ON CONFLICT (tenant, file_id, attempt_id)"
          " DO UPDATE SET claim_number = $4 WHERE copies.claim_number < $4",
          {tenant, file_id, store_index, proposal.claim_number}});

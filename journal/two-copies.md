@@ -1,0 +1,64 @@
+# Two copies
+
+## Problem
+
+Each file was in one store. One lost disk took 19 to 26 of 40 acknowledged files, and with the catalog it also took their IDs, so they could be released again.
+The catalog's backup had one copy too.
+
+## Options
+
+| Option | Result |
+| --- | --- |
+| Mirror each session: both stores get every entry, seal and closure | The first model had this, and passed. But a closer can let a proposal win that only one store has, so a later copy is needed anyway, as it is for a repair. It would also change every step of the writer and the closer. Not built |
+| Copy after the release, and before the receipt | The smallest change. But a tenant can see a file that has no copy, so each loss of a store leaves files for an operator, and with the catalog it repeats a release. The model shows it ("copy after the release"). Not built |
+| Write each segment to both stores | No delay after the last segment. But an upload would have two handles, two leases and two reasons to move, and a repair needs the copy of a whole file anyway. Not built |
+| **A copy and its record precede the proposal** | Chosen. The release protocol is unchanged, because whatever wins already has its copy |
+
+The steps are: a row in the state `staging`; the content, verified; the claim; the copy's record in the second store's session, concurrently with the staging of the original; and then the proposal as before.
+The content precedes the claim, so that a long copy of a large file cannot be revoked again and again. The record is an ordinary journal entry, so heads, seals, epochs, archives and the check of a restored store cover it with no new code.
+
+A copy's record has no outcome. If a store is lost, the record with the highest claim decides its file ID (`import_orphaned_copies`). That is right because a proposal wins only while no later one exists. Two rules keep it so:
+
+- A closer lets no proposal win while a copy has a later claim.
+- A journaled copy is removed only once another claim has decided its file ID. Otherwise a rebuild could list a release without content.
+
+The count is in the catalog and in the epoch records, not in the nodes' configuration, where two nodes could disagree. A change starts an epoch, so no file is released with the old count after the command.
+
+## A lost store's files are not published again
+
+Its tenant may have taken a file a moment before the loss, and only that store knew. A second rename would break the single release, so the listing names the copy instead, and deliveries and `fetch` go on.
+The price is that a tenant who only polls its directories must read the listing once. An automatic repair of a store that is merely down was rejected: nothing tells it from an unmounted volume.
+
+## Repair
+
+`copies.due_time` is the queue, the lease and the schedule. One routine compares a file with its stores, whatever made it due: a loss, a restore, a retirement, a removal, or its age. So a repair resumes anywhere, and nodes share it.
+A tenant takes a file by deleting it, so the same routine removes copies. It needs the proof that a repeated receipt needs, a check of the store afterwards, and a second look a minute later, because `rm -r` of a store deletes files before the journal.
+
+## What the checks found
+
+| Check | Size | Found |
+| --- | --- | --- |
+| Model, with a fork that destroys any one store | Five pairs of writers, 3.5 to 8.1 million states each. It detects six new planted defects | Nothing. The rule about later copies came from writing its invariant |
+| The real code, with a power loss at every operation of a release or a repair, and then the loss of a store with or without the catalog | Directories, and mock buckets | Nothing |
+| The store trial of `simulate-faults`: three catastrophes in a row | 20 violations in the first 180 seeds | See below |
+| The existing test of the backup | | After a retirement, a pass that had read its rows before the reset of their stamps did not save them |
+
+| Fault in the store trial | Fix |
+| --- | --- |
+| **A second outcome after two losses with the catalog.** I had reasoned that the original's entry and the copy's record are two copies, and mirrored only the archives of stores that had left. But a repair skips taken and cancelled files, so their ledger stayed single | Each archive has a mirror in the first other active store |
+| The copy of a failed proposal kept its store from retiring | It stays behind |
+| A repeated `store retire` chose another successor, and then never wrote the archives that it had moved. Copies are not needed for this one | It moves them again |
+
+The trial's only excuse: after a loss of the catalog, `store lost` may list a file that its tenant had taken.
+
+
+## What remains
+
+1. Files from before `store copies 2` keep one copy. Inserting a row without an attempt for each would make the repair copy them.
+2. A check compares only sizes. Readers fall back on damage and a repair hashes its source, but nothing replaces a file with flipped bits. `releases verify` could report it to the catalog.
+3. A large file is copied in one call after its last segment, and a second node that gets a query meanwhile copies it too. Writing segments to both stores would remove that delay.
+4. While one of two stores is down, the files of a tenant with two copies are sent again at intervals of 2 s to 15 minutes, unless the whole fleet has two.
+5. The catalog's backup has no signature, and a tenant's exported log is in one store.
+6. `store retire --lost` updates the rows of all its files in one transaction. Nothing was measured above 20,000 files.
+7. Two stores on one disk or in one bucket count as two.
+8. `DeliveryStore` and `RecordStore` still have one implementation each.
