@@ -128,7 +128,6 @@ def test_setting_reaches_a_node_that_was_down_and_survives_its_crash(fleet):
     fleet.nodes["source"].start()
     restart_source_alone(fleet, "policy.1")
     expected = {"tenant": TENANT, "domain": "polar", "weight": 1, "min_rate_mbps": 12.5, "spool_quota_bytes": None}
-    expected["spool_reserve_bytes"] = None
     assert expected in get_state(fleet, "source")["tenants"]
     assert "min_rate_mbps  12.5" in show_state(fleet, "source", "policy", "show")
 

@@ -241,6 +241,7 @@ def test_rollback_delivers_marked_files_and_cancels_evicted_ones(fleet: LocalFle
     fleet.start_nodes()
     wait_until(lambda: get_states(source) == {"old": "cancelled", "new": "acknowledged", "alert": "acknowledged"})
     assert source.get_faults() == {}
+    assert "spool_reserve_bytes" in run_crossflow("policy", "show", "--socket", source.socket_path).stdout
 
 
 def test_status_prints_what_its_help_says_and_a_cancellation_sends_nothing(fleet: LocalFleet) -> None:

@@ -23,12 +23,13 @@ Json to_nullable(const std::optional<Value>& value) {
 Json to_domain_json(const std::string& domain) { return domain.empty() ? Json() : Json(domain); }
 
 Json to_terms_json(const std::string& tenant, const std::string& domain, const TenantTerms& terms) {
-  return {{"tenant", tenant},
-          {"domain", to_domain_json(domain)},
-          {"weight", terms.weight},
-          {"min_rate_mbps", terms.min_rate.to_megabits_per_second()},
-          {"spool_quota_bytes", to_nullable(terms.spool_quota_bytes)},
-          {"spool_reserve_bytes", to_nullable(terms.spool_reserve_bytes)}};
+  Json json{{"tenant", tenant},
+            {"domain", to_domain_json(domain)},
+            {"weight", terms.weight},
+            {"min_rate_mbps", terms.min_rate.to_megabits_per_second()},
+            {"spool_quota_bytes", to_nullable(terms.spool_quota_bytes)}};
+  if (terms.spool_reserve_bytes) json["spool_reserve_bytes"] = *terms.spool_reserve_bytes;
+  return json;
 }
 
 Json to_plan_json(const PlanId& plan) {

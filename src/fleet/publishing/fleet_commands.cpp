@@ -75,7 +75,7 @@ void print_table(std::string_view title, const Json& rows, std::initializer_list
   TextRows cells(1, {columns.begin(), columns.end()});
   for (const Json& row : rows) {
     cells.emplace_back();
-    for (const char* column : columns) cells.back().push_back(format_cell(row.at(column)));
+    for (const char* column : columns) cells.back().push_back(format_cell(row.value(column, Json())));
   }
   fmt::print("{}", format_text_table(cells, "  "));
 }
