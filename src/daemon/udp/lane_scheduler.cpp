@@ -21,6 +21,9 @@ constexpr std::size_t kReceiveJobsPerSendJob = 3;
 /// With more, the node's thread runs jobs instead of adding them. That bounds the delay that the links do not model.
 constexpr std::size_t kMaxQueuedSends = 64;
 
+/// A lane is woken only for this many jobs, because its wake-up and its cold caches cost about as much as one.
+constexpr std::size_t kJobsPerWake = 4;
+
 /// Returns the object that was freed last, which is the most likely to be in the cache.
 template <typename Object>
 std::unique_ptr<Object> take_or_create(std::vector<std::unique_ptr<Object>>& free_objects) {
@@ -86,16 +89,16 @@ std::size_t LaneScheduler::receive_datagrams(const std::shared_ptr<const Receive
   const std::size_t waiting_end = delivered_count_ + receives_.size();
   const TimePoint end_time = TimePoint::clock::now() + kMaxSharedReceiveTime;
   std::size_t ignored_count = 0;
-  while (true) {
-    if (const TimePoint now = TimePoint::clock::now(); step_bytes_ >= kReceiveCallBytes / 2 || !receives_.empty()) {
-      // A socket does not say how much it holds. A step resembles the previous one, or continues as long as it has run.
-      threads_.request_threads(lock, std::max(expected_bytes, step_bytes_) / kReceiveCallBytes, now);
-      if (now >= end_time && delivered_count_ >= waiting_end && threads_.has_awake_thread(lock)) break;
-    }
+  while (delivered_count_ < waiting_end || !threads_.has_awake_thread(lock) || TimePoint::clock::now() < end_time) {
     if (const std::optional<std::size_t> count = deliver_first_job(lock, handler)) {
       ignored_count += *count;
     } else if (!run_receive_job(lock, 0)) {
       break;
+    } else if (std::ranges::any_of(listeners_, &Listener::remaining_batch_count)) {
+      // A socket does not say how much it holds. A step resembles the previous one, or continues as long as it has run.
+      const auto [lower_bytes, upper_bytes] = std::minmax(expected_bytes, step_bytes_);
+      const std::size_t job_count = step_bytes_ > 0 ? (upper_bytes - lower_bytes) / kReceiveCallBytes : 0;
+      threads_.request_threads(lock, job_count / kJobsPerWake, TimePoint::clock::now());
     }
   }
   return ignored_count;
@@ -189,7 +192,7 @@ void LaneScheduler::submit_open_job(Lock& lock) {
   sends_.push_back(std::exchange(open_send_, take_or_create(free_sends_)));
   ++open_ticket_;
   threads_.report_progress(lock);
-  threads_.request_threads(lock, sends_.size() - 1, TimePoint::clock::now());
+  threads_.request_threads(lock, sends_.size() / kJobsPerWake, TimePoint::clock::now());
 }
 
 void LaneScheduler::wait_for_packets(Ticket ticket) {

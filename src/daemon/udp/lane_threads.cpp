@@ -61,7 +61,8 @@ void LaneThreads::wait_for_progress(Lock& lock) {
 void LaneThreads::spin_until_progress(Lock& lock, TimePoint end) {
   const std::uint64_t initial_count = progress_count_;
   lock.unlock();
-  while (progress_count_ == initial_count && TimePoint::clock::now() < end) continue;
+  // The awaited thread may need this core.
+  while (progress_count_ == initial_count && TimePoint::clock::now() < end) std::this_thread::yield();
   acquire_lock(lock);
 }
 
