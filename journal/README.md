@@ -20,6 +20,7 @@ Before [One ledger](one-ledger.md), the ledger consisted of files in the stores.
 - [Replacing the CA over the mesh](authority-replacement.md)
 - [Capacity estimation and pacing](capacity-estimation.md)
 - [Congestion control on shared bottlenecks](congestion-control.md)
+- [Rare early packets on a lossy backhaul](early-packets.md)
 - [Long fades and MTU black holes](long-fades.md)
 - [Thin uplinks](thin-uplinks.md)
 - [Receive-only stations](receive-only-stations.md)
@@ -126,6 +127,9 @@ Before [One ledger](one-ledger.md), the ledger consisted of files in the stores.
 - [Several cores for one node's packets](packet-threads.md)
 - [Runs of packets, and lanes](packet-lanes.md)
 - [Review of runs and lanes](packet-lanes-review.md)
+- [Lanes that run between the steps](independent-lanes.md)
+- [The MAC of a packet without AVX-512](packet-mac.md)
+- [What a hop costs a lightly loaded satellite](hop-cost.md)
 - [Fewer wake-ups of a busy satellite](step-coalescing.md)
 - [Memory layout, slow deletion and the measuring method](node-memory-layout.md)
 - [The event loop and the emulated network](event-loop.md)

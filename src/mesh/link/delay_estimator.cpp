@@ -41,6 +41,16 @@ void DelayEstimator::add_sample(const SentPacket& packet, const Feedback& feedba
   const Duration one_way_delay = static_cast<std::int32_t>(offset - *clock_offset_microseconds_) * 1us;
   min_one_way_delay_.add_sample(one_way_delay, kOneWayPeriod, now);
   excess_delay_ = std::max(one_way_delay - min_one_way_delay_.get_minimum() - modelled_queueing, 0ns);
+
+  // The first packet precedes any queue of this link's own.
+  if (sample_count_ == 0) min_usual_delay_.add_sample(one_way_delay, kOneWayPeriod, now);
+  recent_delays_[sample_count_++ % recent_delays_.size()] = one_way_delay;
+  if (sample_count_ % recent_delays_.size() == 0) {
+    const auto median = recent_delays_.begin() + std::ssize(recent_delays_) / 2;
+    std::ranges::nth_element(recent_delays_, median);
+    min_usual_delay_.add_sample(*median, kOneWayPeriod, now);
+  }
+  excess_over_usual_delay_ = one_way_delay - min_usual_delay_.get_minimum() - modelled_queueing;
 }
 
 }  // namespace crossflow

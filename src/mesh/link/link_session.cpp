@@ -34,6 +34,8 @@ constexpr ByteCount kTypicalFeedbackBytes = 200;
 constexpr Duration kMaxContinuedFeedbackTime = 1ms;
 /// The queueing delay that a backhaul may have beyond the pacer's target.
 constexpr Duration kMaxBackhaulQueue = 10ms;
+/// A backhaul's delay must exceed its usual value by this much to show a queue (journal/early-packets.md).
+constexpr Duration kMinStandingDelay = 1ms;
 /// The ages up to which the feedback of another backhaul shows the present queue, if it is busy and if it is idle.
 constexpr Duration kBusyReportAge = 50ms;
 constexpr Duration kIdleReportAge = 1s;
@@ -271,13 +273,14 @@ void LinkSession::update_congestion(const LossSample& sample, const SentPacket& 
   // The shared controller must not answer a queue that the other busy links do not see.
   const bool is_shared = group_ != nullptr && group_->is_shared(*path_);
   const Duration controlled_delay = is_shared ? get_common_delay(kBusyReportAge) : queueing_delay;
+  const bool has_standing_queue =
+      capacity_.has_standing_queue() && (!is_backhaul_ || delay_.get_excess_over_usual_delay() > kMinStandingDelay);
   const bool has_long_queue = is_backhaul_ && capacity_.has_standing_queue() &&
                               controlled_delay > pacer_.get_queue_target() + kMaxBackhaulQueue;
   long_queue_start_ = has_long_queue ? get_earliest(long_queue_start_, now) : std::nullopt;
   get_controller().add_report(
       {sample, previous.send_time, delay_.get_min_round_trip() + feedback_scheduler_.get_current_interval(),
-       controlled_delay, capacity_.has_standing_queue(), long_queue_start_, capacity_.get_link_rate(),
-       delay_.get_excess_delay()},
+       controlled_delay, has_standing_queue, long_queue_start_, capacity_.get_link_rate(), delay_.get_excess_delay()},
       now);
   path_->policer->add_sample(sample, get_controller().get_min_rate(), capacity_.get_link_rate(), now);
   if (!is_backhaul_) return;

@@ -396,10 +396,8 @@ double measure_lossy_backhaul_efficiency(std::uint64_t early_percent) {
 }
 
 TEST(SharedBottleneckTest, RareEarlyPacketsDoNotSlowALossyBackhaul) {
-  EXPECT_GT(measure_lossy_backhaul_efficiency(/*early_percent=*/0), 0.9);
-  const double efficiency = measure_lossy_backhaul_efficiency(/*early_percent=*/3);
-  // Expected to fail: the usual delay looks like a standing queue, so all loss counts as overflow.
-  EXPECT_NONFATAL_FAILURE(EXPECT_GT(efficiency, 0.9), "efficiency");
+  for (const std::uint64_t early_percent : {0, 1, 3, 10, 30})
+    EXPECT_GT(measure_lossy_backhaul_efficiency(early_percent), 0.9) << early_percent;
 }
 
 TEST(SharedBottleneckTest, JitterDoesNotLowerTheCapacity) {
