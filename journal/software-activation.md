@@ -22,6 +22,8 @@ The parent can never be replaced, so its interface is small: two JSON files whos
 A round trip alone would confirm a version that crashes ten seconds later, or that cannot read the spool. Hence the soak time, and the condition that a spool that was usable is usable again.
 A confirmed version whose event loop sends no heartbeat for the trial's timeout is killed. If it ends three times within a minute of its start, the parent runs its own executable, with a fault, because that one at least takes commands.
 
+My first version kept that count through a later, confirmed activation, so the next failed trial returned to the launch's version instead of the confirmed one.
+
 `roll-back` names the version to leave. Without the name, a repetition would swap the versions again, and a satellite that had missed the update would go back to a still older one.
 
 ## Watches

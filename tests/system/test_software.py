@@ -128,6 +128,7 @@ def test_confirmed_version_that_no_longer_starts_leaves_the_satellite_reachable(
     assert "v1 cannot be executed" in satellite.node.get_faults()["software"]
     satellite.activate("v1", GOOD_VERSION)
     assert satellite.get_upload_name() == "v1" and "software" not in satellite.node.get_faults()
+    assert "runs v1" in satellite.activate("bad", CRASHING_VERSION, exit_code=1).stderr
 
 
 def test_confirmed_version_is_restarted_if_it_hangs_but_not_if_it_lacks_contact(fleet):

@@ -164,12 +164,13 @@ void supervise_software(const NodeConfiguration& configuration) {
   std::signal(SIGCHLD, SIG_DFL);  // An inherited SIG_IGN would discard the exit status.
   ChildResult last;
   std::string trial_error;
+  int confirmed_status = 0;  // Of the last exit of the confirmed version.
   for (int short_run_count = 0;;) {
     const bool is_trial = last.has_trial_request;
     Result<SoftwareRecord> stored =
         read_software_record(configuration, is_trial ? kTrialRecordName : kConfirmedRecordName);
     if (stored && !is_trial && short_run_count >= kMaxShortRunCount)
-      stored = make_error(ErrorCode::Io, "{} {}", stored->version.name, describe_exit_status(last.status));
+      stored = make_error(ErrorCode::Io, "{} {}", stored->version.name, describe_exit_status(confirmed_status));
     SoftwareRecord record = stored.value_or(SoftwareRecord());
     record.supervisor_id = getpid();
     record.trial_error = std::exchange(trial_error, "");
@@ -178,15 +179,18 @@ void supervise_software(const NodeConfiguration& configuration) {
 
     const TimePoint start_time = TimePoint::clock::now();
     last = run_child(configuration, record, is_trial);
+    const bool is_kept = is_trial && is_confirmed(configuration, record);
+    if (is_kept) short_run_count = 0;
     if (!last.is_stopping && last.has_trial_request) continue;
-    if (!last.is_stopping && is_trial && !is_confirmed(configuration, record)) {
+    if (!last.is_stopping && is_trial && !is_kept) {
       trial_error = last.has_timed_out ? fmt::format("had no contact within {} s", record.timeout_s)
                                        : describe_exit_status(last.status);
       continue;
     }
     if (last.is_stopping || record.version.directory.empty())
       std::exit(WIFEXITED(last.status) ? WEXITSTATUS(last.status) : EXIT_FAILURE);
-    short_run_count = is_trial || last.heartbeat_time - start_time >= kMinRunTime ? 0 : short_run_count + 1;
+    confirmed_status = last.status;
+    short_run_count = last.heartbeat_time - start_time >= kMinRunTime ? 0 : short_run_count + 1;
     std::this_thread::sleep_for(kRestartDelay);
   }
 }
