@@ -87,9 +87,7 @@ def test_rotation_keeps_a_configured_key_in_the_state_directory(fleet: LocalFlee
     operator.run_command("logs", "source")
 
 
-@pytest.mark.parametrize("older_text", [None, pytest.param("spool_bytes = 4000000000\n", marks=pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a file that differs can also be the newer one"))],
-    ids=["empty", "backup"])
+@pytest.mark.parametrize("older_text", [None, "spool_bytes = 4000000000\n"], ids=["empty", "backup"])
 def test_adopted_state_directory_gets_the_running_settings(fleet: LocalFleet, older_text: str | None) -> None:
     configure_commanded_fleet(fleet)
     source, state_directory = fleet.nodes["source"], fleet.directory / "state"

@@ -4,6 +4,8 @@
 #include <sched.h>
 #include <sys/stat.h>
 
+#include <charconv>
+
 #include "base/file_system/file_system.hpp"
 #include "daemon/configuration/rotated_key.hpp"
 
@@ -11,12 +13,17 @@ namespace crossflow {
 namespace {
 
 constexpr const char* kOverridesFileName = "/settings.toml";
+constexpr std::string_view kSequencePrefix = "# sequence ";
 constexpr std::size_t kReportedWarningCount = 3;
 constexpr Duration kMinTimeout = 1s;
 constexpr Duration kMaxTimeout = 24h;
 
 /// Starts the file that a change writes, so that a crash after the write does not turn a success into a failure.
 std::string format_command_line(std::uint64_t command_id) { return fmt::format("# command {:016x}\n", command_id); }
+
+std::string format_overrides_file(const StartValues& values) {
+  return fmt::format("{}{}\n{}", kSequencePrefix, values.overrides_sequence, format_overrides(values.overrides));
+}
 
 Result<std::string> read_text(const std::string& path) {
   ASSIGN_OR_RETURN(const Bytes contents, read_whole_file(get_posix_file_system(), path));
@@ -181,31 +188,38 @@ void ChangeSupervisor::prepare_start(const std::string& state_directory, TimePoi
     trial_deadline_ = now + change_->timeout_ms * 1ms;
     return;
   }
-  status_ = ignore_error(ErrorCode::NotFound, apply_stored_overrides()).map_error([&](const Error& error) {
-    return Error{error.code, fmt::format("the node ignores {}: {}", overrides_path_, error.message)};
-  });
-  if (status_) status_ = store_missing_overrides(state_directory);
+  const Result<bool> is_applied = apply_stored_overrides();
+  if (is_applied == false) status_ = store_running_overrides(state_directory);
+  if (!is_applied)
+    status_ =
+        make_error(is_applied.error().code, "the node ignores {}: {}", overrides_path_, is_applied.error().message);
 }
 
-Result<> ChangeSupervisor::store_missing_overrides(const std::string& state_directory) const {
-  if (std::error_code error; values_.overrides.empty() || !std::filesystem::is_directory(state_directory, error) ||
-                             get_posix_file_system().has_path(overrides_path_).value_or(true))
+Result<> ChangeSupervisor::store_running_overrides(const std::string& state_directory) const {
+  if (std::error_code error; (values_.overrides.empty() && values_.overrides_sequence == 0) ||
+                             !std::filesystem::is_directory(state_directory, error))
     return {};
-  return replace_file(get_posix_file_system(), overrides_path_, as_byte_view(format_overrides(values_.overrides)))
+  return replace_file(get_posix_file_system(), overrides_path_, as_byte_view(format_overrides_file(values_)))
       .map_error([](const Error& error) {
         return Error{error.code, "the next start loses the values of 'fleet set': " + error.message};
       });
 }
 
-Result<> ChangeSupervisor::apply_stored_overrides() {
+Result<bool> ChangeSupervisor::apply_stored_overrides() {
   // Without access to its state directory, the node keeps its running values.
   const Result<bool> has_file = get_posix_file_system().has_path(overrides_path_);
-  if (!has_file.value_or(false)) return {};
-  ASSIGN_OR_RETURN(SettingOverrides stored, read_text(overrides_path_).and_then(parse_overrides));
-  if (stored == values_.overrides) return {};
+  if (!has_file.value_or(false)) return !has_file.has_value();
+  ASSIGN_OR_RETURN(const std::string text, read_text(overrides_path_));
+  std::uint64_t sequence = 0;
+  if (const std::size_t position = text.find(kSequencePrefix); position != std::string::npos)
+    std::from_chars(&text[position + kSequencePrefix.size()], text.data() + text.size(), sequence);
+  if (sequence < values_.overrides_sequence) return false;
+  ASSIGN_OR_RETURN(SettingOverrides stored, parse_overrides(text));
+  values_.overrides_sequence = sequence;
+  if (stored == values_.overrides) return true;
   ASSIGN_OR_RETURN(configuration_, load_node_configuration(configuration_.path, driver_, format_overrides(stored)));
-  values_ = {configuration_.text, "", std::move(stored), configuration_.startup_values, values_.credentials};
-  return {};
+  values_ = {configuration_.text, "", std::move(stored), configuration_.startup_values, values_.credentials, sequence};
+  return true;
 }
 
 bool ChangeSupervisor::needs_restart(TimePoint now) const {
@@ -238,12 +252,13 @@ void ChangeSupervisor::record_reload(const NodeConfiguration& changed, bool is_c
   values_.startup_values = changed.startup_values;
 }
 
-Result<> ChangeSupervisor::request_settings_change(std::uint64_t command_id, const SettingOverrides& changes,
-                                                   Duration timeout) {
+Result<> ChangeSupervisor::request_settings_change(std::uint64_t command_id, std::uint64_t sequence,
+                                                   const SettingOverrides& changes, Duration timeout) {
   const std::scoped_lock lock(mutex_);
   PendingChange change{.command_id = command_id, .path = overrides_path_, .other_values = values_};
   for (const auto& [key, value] : changes) RETURN_IF_ERROR(set_override(change.other_values.overrides, key, value));
-  change.contents = format_overrides(change.other_values.overrides);
+  change.other_values.overrides_sequence = sequence;
+  change.contents = format_overrides_file(change.other_values);
   return request_change(std::move(change), timeout);
 }
 
@@ -254,7 +269,9 @@ Result<> ChangeSupervisor::request_key_change(std::uint64_t command_id, const st
   return request_change({.command_id = command_id,
                          .path = configuration_.operations.rotated_key_file,
                          .contents = std::move(key.file_contents),
-                         .other_values = {.overrides = values_.overrides, .credentials = std::move(key.pem)}},
+                         .other_values = {.overrides = values_.overrides,
+                                          .credentials = std::move(key.pem),
+                                          .overrides_sequence = values_.overrides_sequence}},
                         timeout);
 }
 
@@ -283,7 +300,7 @@ Result<> ChangeSupervisor::request_change(PendingChange change, Duration timeout
     if (std::ranges::count(configuration_.watches, watch.directory, &WatchSettings::directory) == 0)
       RETURN_IF_ERROR(prepare_added_watch(watch));
   }
-  values = {next.text, "", values.overrides, next.startup_values, values.credentials};
+  values = {next.text, "", values.overrides, next.startup_values, values.credentials, values.overrides_sequence};
   change.timeout_ms = timeout / 1ms;
   change.contents.insert(0, format_command_line(change.command_id));
   change_ = std::move(change);

@@ -42,7 +42,8 @@ class ChangeSupervisor {
   void record_reload(const NodeConfiguration& changed, bool is_complete);
 
   /// An empty value in `changes` removes the override of its key.
-  Result<> request_settings_change(std::uint64_t command_id, const SettingOverrides& changes, Duration timeout);
+  Result<> request_settings_change(std::uint64_t command_id, std::uint64_t sequence, const SettingOverrides& changes,
+                                   Duration timeout);
   Result<> request_key_change(std::uint64_t command_id, const std::string& certificate_pem, Duration timeout);
   /// Makes the command's active change permanent if `has_round_trip`. Returns false while the change is undecided, and
   /// fails if it has been rolled back.
@@ -51,9 +52,10 @@ class ChangeSupervisor {
  private:
   Result<> load_values(const std::filesystem::path& configuration_path, StartValues values);
   Result<> request_change(PendingChange change, Duration timeout);
-  Result<> apply_stored_overrides();
+  /// Returns false if the state directory has none, or older ones than the node is running with.
+  Result<bool> apply_stored_overrides();
   /// Gives an adopted state directory the confirmed overrides that the node is running with.
-  Result<> store_missing_overrides(const std::string& state_directory) const;
+  Result<> store_running_overrides(const std::string& state_directory) const;
 
   NodeConfiguration configuration_;
   std::unique_ptr<Credentials> credentials_;

@@ -15,7 +15,8 @@ namespace crossflow {
 
 // NOLINTBEGIN(misc-use-internal-linkage): argument-dependent lookup must find these functions.
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PemCredentials, ca_certificate, certificate, private_key)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StartValues, text, reloaded_text, overrides, startup_values, credentials)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StartValues, text, reloaded_text, overrides, startup_values, credentials,
+                                   overrides_sequence)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PendingChange, command_id, timeout_ms, path, contents, other_values)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RestartState, values, has_trial, trial, change_error, rolled_back_command_id,
                                    trial_warnings, has_locked_state_directory)

@@ -16,6 +16,7 @@ struct StartValues {
   SettingOverrides overrides;
   std::map<std::string, std::string> startup_values;  ///< As in NodeConfiguration.
   PemCredentials credentials;
+  std::uint64_t overrides_sequence = 0;  ///< Of the command that changed `overrides` last.
 };
 
 /// A change that is not yet confirmed.

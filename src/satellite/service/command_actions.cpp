@@ -157,7 +157,8 @@ Result<> request_change(ChangeSupervisor& change_supervisor, const VerifiedComma
   const commands::ChangeSettings& request = command.body.change_settings();
   SettingOverrides changes;
   for (const auto& assignment : request.assignments()) changes[assignment.key()] = assignment.value();
-  return change_supervisor.request_settings_change(command.id, changes, request.rollback_timeout_s() * 1s);
+  return change_supervisor.request_settings_change(command.id, command.body.sequence(), changes,
+                                                   request.rollback_timeout_s() * 1s);
 }
 
 /// The first copy of the command starts the change, and a copy that reaches the restarted node confirms it.
