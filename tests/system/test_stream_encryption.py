@@ -154,7 +154,8 @@ def test_station_of_a_new_fleet_gains_nothing_by_withholding_the_keys(fleet: Loc
     fleet.nodes["station"].binary = LAST_RELEASE_BINARY  # It passes no keys on.
     fleet.start_nodes()
     deliver_file(fleet)
-    assert not read_public_keys(fleet)
+    wait_until(lambda: read_public_keys(fleet))  # The ground's replies end the use of the installation key.
+    deliver_file(fleet, "later")
     assert not has_plaintext(fleet.nodes["station"])
 
 
@@ -271,11 +272,14 @@ def test_added_ground_node_gets_the_keys_and_a_revocation_replaces_them(fleet: L
     assert not has_plaintext(fleet.nodes["station"])
 
 
-@needs_last_release
 def test_revocation_of_a_ground_node_replaces_the_installation_key(fleet: LocalFleet) -> None:
     source = fleet.add_chain(0, 100)
     station, ground = fleet.nodes["station"], fleet.nodes["ground"]
-    station.binary = LAST_RELEASE_BINARY  # The source then needs the installation key.
+    # Without an uplink, the source needs the installation key.
+    source.settings["ports"][0]["receive_rate_mbps"] = 0
+    station.settings["ports"][0] |= {"rate_mbps": 0, "receive_rate_mbps": 100}
+    source.settings["keys"]["station_certificates"] = ["keys/station.crt"]
+    source.settings["contacts"] = [{"port": 0, "peer_name": "station", "start": 0, "end": 4e9}]
     keys = fleet.directory / "keys"
 
     def read_lines(name: str) -> list[str]:
@@ -301,7 +305,11 @@ def test_revocation_of_a_ground_node_replaces_the_installation_key(fleet: LocalF
     restart_node(ground, None)
     station.start()
     source.start()
-    deliver_file(fleet)
+    wait_until(lambda: station.get_report()["ports"][0]["is_open_loop"])
+    [transfer] = source.send_files("-", input=MARKER.decode() * 1000)
+    wait_until(fleet.get_release_path(transfer).exists)
+    assert fleet.get_release_path(transfer).read_bytes() == MARKER * 1000
+    assert not read_public_keys(fleet) and not has_plaintext(station)
     assert ground.get_report()["receiver"]["unknown_key_segments"] == 0
     assert not has_plaintext(station)
 

@@ -22,6 +22,7 @@ void StreamKeySelector::poll(TimePoint now, WallTime wall_time) {
   auto sealer = StreamSealer::create(ephemeral_key_, *ground_key);
   if (!sealer) return;
   kind_ = kind;
+  sender_.set_needs_keys(kind == StreamKeyKind::Installation);  // Neighbors of version 0.3.0 pass no keys on.
   sender_.set_stream_sealer(std::move(*sealer), now);
 }
 

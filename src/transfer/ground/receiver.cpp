@@ -177,6 +177,7 @@ class Receiver::Implementation final : public StoreListener {
     ASSIGN_OR_RETURN(const auto query, parse_protobuf<status_format::Query>(payload));
     if (query.needs_certificate()) outbox_.request_certificate(source);
     if (!query.key_announcement().empty()) received_key_announcement_ = query.key_announcement();
+    if (query.needs_keys() && !key_announcement_.empty()) outbox_.add_key_announcement(source, key_announcement_);
     if (query.needs_time()) outbox_.add_wall_time(source, settings_.wall_clock.to_wall_time(now));
     if (query.has_stream()) answer_stream_query(source, query.query_id(), query.stream(), now);
     if (query.has_file()) {

@@ -83,6 +83,12 @@ void ReplyOutbox::add_wall_time(NodeId source, WallTime time) {
   add_report(source, /*subject=*/UINT64_MAX, std::move(reply));
 }
 
+void ReplyOutbox::add_key_announcement(NodeId source, const std::string& document) {
+  status_format::Reply reply;
+  reply.set_key_announcement(document);
+  add_report(source, /*subject=*/UINT64_MAX - 1, std::move(reply));
+}
+
 void ReplyOutbox::add_report(NodeId source_id, std::uint64_t subject, status_format::Reply report) {
   Source& source = sources_[source_id];
   source.reports.push(subject, std::move(report));

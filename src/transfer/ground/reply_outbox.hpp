@@ -39,6 +39,7 @@ class ReplyOutbox {
   /// Sends a reply even if it has no report, so that `source` learns whether the store is down.
   void add_store_notice(NodeId source);
   void add_wall_time(NodeId source, WallTime time);
+  void add_key_announcement(NodeId source, const std::string& document);
 
   /// Makes the sources ask for no receipt for `duration`. The node sends each unasked once it exists.
   void set_receipt_delay(Duration duration) { receipt_delay_ = duration; }

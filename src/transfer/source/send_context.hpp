@@ -23,6 +23,7 @@ struct SendContext {
   std::optional<WallClock> ground_clock;       ///< From the latest reply with a time. Behind by that reply's delay.
   std::string received_key_announcement;
   std::string unsent_key_announcement;
+  bool needs_keys = false;
   std::size_t buffered_symbols = 0;         ///< Read or being read, and not yet taken.
   std::uint64_t manifest_memory_bytes = 0;  ///< Of all open files.
   TimePoint last_batch_time = TimePoint::min();

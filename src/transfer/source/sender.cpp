@@ -254,6 +254,7 @@ class SpoolSender final : public Sender, private TransferListener {
   }
   std::string take_key_announcement() override { return std::exchange(context_.received_key_announcement, {}); }
   void send_key_announcement(const std::string& document) override { context_.unsent_key_announcement = document; }
+  void set_needs_keys(bool needs_keys) override { context_.needs_keys = needs_keys; }
   void set_wall_clock(WallClock wall_clock) override { context_.settings.wall_clock = wall_clock; }
   [[nodiscard]] Result<RemovalTerms> resolve_expiry(RemovalTerms terms, TimePoint now) const override {
     return expiries_.resolve_expiry(terms, now);

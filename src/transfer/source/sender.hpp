@@ -119,6 +119,8 @@ class Sender : public FlowSource {
   virtual std::string take_key_announcement() = 0;
   /// Adds `document` to the next query.
   virtual void send_key_announcement(const std::string& document) = 0;
+  /// While set, each query asks for the ground's stream keys.
+  virtual void set_needs_keys(bool needs_keys) = 0;
   virtual void set_wall_clock(WallClock wall_clock) = 0;
   /// For a new submission. Refuses an expiry time that has passed, and adds one to a lifetime if the ground's clock is
   /// known, so that a restart does not prolong it.

@@ -173,6 +173,7 @@ void StatusExchange::set_query_time(Transfer& transfer, OptionalTime time) {
 GroundQuery StatusExchange::encode_query(status_format::Query& query, GroundAddress destination) const {
   query.set_needs_certificate(certificates_.empty() ||
                               (destination.is_node_id && missing_certificates_.contains(destination.value)));
+  query.set_needs_keys(context_.needs_keys);
   if (!context_.unsent_key_announcement.empty())
     query.set_key_announcement(std::exchange(context_.unsent_key_announcement, {}));
   return {destination, encode_protobuf(query)};
