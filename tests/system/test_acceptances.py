@@ -188,6 +188,7 @@ def list_states(operator: Operator, *arguments: str) -> dict[str, str]:
 
 
 def wait_for_record(fleet: LocalFleet, row_count: int) -> None:
+    wait_until(lambda: Operator(fleet).list_transfers()["satellites"])  # The schema exists by then.
     wait_until(lambda: run_sql(fleet, "SELECT COUNT(*) FROM acceptances") == [str(row_count)], interval_s=0.2)
 
 
@@ -303,6 +304,19 @@ def test_acceptances_cross_a_relay_and_a_station_of_the_last_release(fleet: Loca
     fleet.start_nodes()
     for row_count in 1, 2:  # The second batch needs the confirmation of the first.
         source.send_files("-", input="x")
-        wait_until(lambda: Operator(fleet).list_transfers()["satellites"])
         wait_for_record(fleet, row_count)
     assert "no satellite" in Operator(fleet).run_command("declare-lost", "relay-0", exit_code=5).stderr
+
+
+def test_webhooks_announce_an_evicted_and_an_expired_file(fleet: LocalFleet) -> None:
+    source, operator = start_chain(fleet, rate_mbps=0.5, spool_bytes=20_000_000)
+    source.send_files("--file-id", "bulk", "--priority", "bulk", "--evictable", "-", input="x" * 12_000_000)
+    source.send_files("--file-id", "brief", "--priority", "bulk", "--expire", "2s", "-", input="x" * 3_000_000)
+    (fleet.directory / "urgent").write_bytes(bytes(10_000_000))
+    source.send_files("--file-id", "urgent", "--priority", "urgent", fleet.directory / "urgent")
+    with collect_events(fleet) as events:
+        wait_until(lambda: len(events) == 2)
+    assert {event["type"]: (event["data"]["file_id"], event["data"]["size"]) for event in events} == {
+        "file.evicted": ("bulk", 12_000_000), "file.expired": ("brief", 3_000_000)}
+    assert get_progress(fleet, "bulk")["state"] == "evicted"
+    assert list_states(operator, "--state", "expired") == {"brief": "expired"}

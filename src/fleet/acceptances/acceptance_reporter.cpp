@@ -170,6 +170,7 @@ void AcceptanceReporter::fill_batch() {
 void AcceptanceReporter::add_progress() {
   batch_->clear_progress();
   const std::vector<TransferStatus> started = sender_.list_started_transfers(kMaxStartedFileCount);
+  const Rate link_capacity = inputs_.get_link_capacity();
   const std::span<const FlowBacklog> backlogs = sender_.get_flows();
   for (std::size_t index = 0; index < backlogs.size() && batch_->progress().flows_size() < kMaxFlowCount; ++index) {
     acceptances::Progress::Flow flow;
@@ -180,10 +181,9 @@ void AcceptanceReporter::add_progress() {
       file.set_sent_bytes(status.sent_bytes);
     }
     if (backlogs[index].unsent_bytes == 0 && flow.files().empty()) continue;
-    const Shares shares = inputs_.get_shares(index);
     flow.set_tenant(backlogs[index].tenant);
-    flow.set_share(shares.share * 1s);
-    flow.set_tenant_share(shares.tenant_share * 1s);
+    flow.set_tenant_share(inputs_.get_tenant_share(index) * 1s);
+    batch_->mutable_progress()->set_link_capacity(link_capacity * 1s);
     *batch_->mutable_progress()->add_flows() = std::move(flow);
   }
 }

@@ -20,14 +20,11 @@ class AcceptanceReporter final : public OperationsEndpoint {
   static constexpr double kDataFraction = 0.05;
   static constexpr Rate kMaxIdleRate = Rate::from_bytes_per_second(1000);
 
-  struct Shares {
-    Rate share;
-    Rate tenant_share;
-  };
   struct Inputs {
     std::size_t symbol_bytes = 0;
     std::function<bool()> is_spool_loaded;
-    std::function<Shares(std::size_t flow_index)> get_shares;
+    std::function<Rate(std::size_t flow_index)> get_tenant_share;
+    std::function<Rate()> get_link_capacity;
   };
 
   /// `router` and `sender` must outlive the reporter, and must not be polled after its end.

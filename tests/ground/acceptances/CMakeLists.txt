@@ -1,0 +1,1 @@
+crossflow_add_tests(acceptances crossflow_acceptances crossflow_simulated_catalog)

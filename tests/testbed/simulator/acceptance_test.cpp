@@ -1,0 +1,127 @@
+// The cost of the record of acceptances, and the error of the estimates that it gives. Each test prints its figures.
+#include "ground/queries/arrival_estimate.hpp"
+#include "testbed/random_trials/random_choices.hpp"
+#include "tests/testbed/simulator/test_scenario.hpp"
+
+namespace crossflow {
+namespace {
+
+SimulationSetup make_setup(const Scenario& scenario, bool records_acceptances = true) {
+  SimulationSetup setup = make_simulation_setup(scenario, {.poll_interval = 10ms}, /*has_payload=*/false);
+  setup.description.checks_fairness = false;
+  for (HostSettings& host : setup.hosts) host.node.records_acceptances = records_acceptances;
+  return setup;
+}
+
+AcceptanceList read_queued_files(Simulation& simulation, const std::string& tenant) {
+  StoreSet stores;
+  const CatalogReader catalog = CatalogReader::open(simulation.get_catalog().get_database(), stores).value();
+  return list_acceptances(catalog, {.tenant = tenant, .state = "queued"}).value();
+}
+
+/// Returns the bytes that `node` has sent on its first port.
+double get_sent_bytes(Simulation& simulation, NodeIndex node) {
+  return static_cast<double>(simulation.get_hosts()[node].get_report()->node.ports.at(0).counters.sent_bytes);
+}
+
+TEST(AcceptanceTest, ThirtySatellitesBehindASlowDownlinkReportAheadOfTheirDataWithoutCrowdingIt) {
+  constexpr NodeIndex kSatelliteCount = 30;
+  constexpr std::size_t kFileCount = 100;
+  TestScenario scenario(kSatelliteCount, 1, 1);
+  scenario.duration_s = 400;
+  scenario.add_link(0, scenario.get_station(0), {.rate = 1_mbps, .delay = 10ms, .loss = 0.02});
+  for (NodeIndex satellite = 0; satellite < kSatelliteCount; ++satellite) {
+    if (satellite > 0) scenario.add_link((satellite - 1) / 3, satellite, {.rate = 100_mbps, .delay = 5ms, .loss = 0.02});
+    for (std::size_t index = 0; index < kFileCount; ++index) scenario.add_file(satellite, 100'000);
+  }
+  double released_counts[2];
+  double uplink_bytes[2];
+  for (const bool records_acceptances : {false, true}) {
+    Simulation simulation(scenario, make_setup(scenario, records_acceptances));
+    const auto count_rows = [&](const char* sql) {
+      return simulation.get_catalog().get_database().read_rows({sql}).value()[0][0].get_unsigned();
+    };
+    if (records_acceptances) {
+      do {
+        simulation.run_until(simulation.get_time_s() + 1);
+      } while (simulation.get_time_s() < 1 ||
+               (simulation.get_time_s() < 60 &&
+                count_rows("SELECT COUNT(*) FROM (SELECT file_id FROM acceptances UNION SELECT file_id FROM files)") <
+                    kSatelliteCount * kFileCount));
+      fmt::print("all files were recorded after {:.0f} s\n", simulation.get_time_s());
+      EXPECT_LT(simulation.get_time_s(), 20);
+    }
+    simulation.run_until(300);
+    released_counts[records_acceptances] = static_cast<double>(count_rows("SELECT COUNT(*) FROM releases"));
+    uplink_bytes[records_acceptances] = get_sent_bytes(simulation, scenario.get_station(0));
+  }
+  fmt::print("released {} files instead of {}, with {:.0f} B/s of uplink instead of {:.0f}\n", released_counts[1],
+             released_counts[0], uplink_bytes[1] / 300, uplink_bytes[0] / 300);
+  EXPECT_GT(released_counts[1], 0.95 * released_counts[0]);
+  EXPECT_LT((uplink_bytes[1] - uplink_bytes[0]) / 300 / kSatelliteCount, 50);
+}
+
+enum class Backlog : std::uint8_t {
+  Static,
+  SlowSatellite,  ///< The links of one satellite limit it.
+  Growing         ///< Two thirds as many files follow within 400 s.
+};
+
+/// Returns the relative errors of the times to the release, sorted, as estimated at three moments of a backlog.
+std::vector<double> measure_errors(Backlog kind, std::uint64_t seed) {
+  TestScenario scenario = make_grid_scenario(0);
+  scenario.seed = seed;
+  scenario.duration_s = 2000;
+  scenario.transfers.clear();
+  for (ScenarioLink& link : scenario.links) {
+    link.conditions.rate /= 4;
+    if (kind == Backlog::SlowSatellite && (link.a.node == 2 || link.b.node == 2)) link.conditions.rate = 0.15_mbps;
+  }
+  RandomChoices random(seed);
+  for (int index = 0; index < (kind == Backlog::Growing ? 500 : 300); ++index) {
+    scenario.add_file(random.draw_element<NodeIndex>({2, 3, 3, 3, 6, 6, 7, 12, 13}),
+                      static_cast<std::uint64_t>(random.draw_log_uniform(5e4, 5e6)),
+                      index < 300 ? 0 : random.draw_fraction() * 400,
+                      random.draw_element<std::string>({"alpha", "alpha", "alpha", "beta", "beta", "gamma"}));
+  }
+  Simulation simulation(scenario, make_setup(scenario));
+  std::multimap<FileKey, std::pair<double, double>> estimates;
+  for (const double time_s : {15, 60, 120}) {
+    simulation.run_until(time_s);
+    const WallTime now = kSimulatedWallClock.to_wall_time(to_virtual_time(time_s));
+    for (const char* tenant : {"alpha", "beta", "gamma"}) {
+      const AcceptanceList backlog = read_queued_files(simulation, tenant);
+      for (std::size_t index = 0; const std::optional<WallTime> time : estimate_arrivals(backlog, now))
+        estimates.insert({backlog.rows[index++].key, {time_s, time ? to_seconds(*time - now) : INFINITY}});
+    }
+  }
+  const RunRecord record = simulation.finish_run();
+  std::vector<double> errors;
+  for (RowIndex row = 0; row < record.deliveries.size(); ++row) {
+    for (auto [entry, end] = estimates.equal_range(scenario.get_file_key(row)); entry != end; ++entry) {
+      const auto [time_s, estimated_s] = entry->second;
+      // A shorter wait is within the age of a report.
+      if (const double wait_s = record.deliveries[row].released_s.value() - time_s; wait_s > 10)
+        errors.push_back(std::abs(estimated_s - wait_s) / wait_s);
+    }
+  }
+  std::ranges::sort(errors);
+  fmt::print("{} estimates: median error {:.0f}%, p90 {:.0f}%\n", errors.size(), 100 * errors.at(errors.size() / 2),
+             100 * errors[errors.size() * 9 / 10]);
+  return errors;
+}
+
+/// The parameter is the backlog, and the limit of the median error.
+class ArrivalEstimateTest : public testing::TestWithParam<std::pair<Backlog, double>> {};
+
+TEST_P(ArrivalEstimateTest, EstimatesFollowTheBacklog) {
+  const std::vector<double> errors = measure_errors(GetParam().first, /*seed=*/3 + GTEST_FLAG_GET(random_seed));
+  EXPECT_LT(errors[errors.size() / 2], GetParam().second);
+}
+
+INSTANTIATE_TEST_SUITE_P(Backlogs, ArrivalEstimateTest,
+                         testing::Values(std::pair(Backlog::Static, 0.3), std::pair(Backlog::SlowSatellite, 0.5),
+                                         std::pair(Backlog::Growing, 0.4)));
+
+}  // namespace
+}  // namespace crossflow
