@@ -21,9 +21,11 @@ std::vector<std::optional<WallTime>> estimate_arrivals(const AcceptanceList& bac
     if (flow == nullptr || flow->tenant_share() == 0 || report->second.progress.link_capacity() == 0) continue;
     const std::uint64_t unsent_bytes = row.size - std::min(row.size, report->second.get_sent_bytes(row.key));
     const acceptances::Progress& progress = report->second.progress;
-    files.push_back({{-static_cast<int>(row.priority), row.deadline.value_or(WallTime::max()), unsent_bytes, row.accept_time},
-                     index, Rate::from_bytes_and_duration(flow->tenant_share(), 1s),
-                     Rate::from_bytes_and_duration(progress.link_capacity(), 1s) / progress.flows_size()});
+    files.push_back(
+        {{-static_cast<int>(row.priority), row.deadline.value_or(WallTime::max()), unsent_bytes, row.accept_time},
+         index,
+         Rate::from_bytes_and_duration(flow->tenant_share(), 1s),
+         Rate::from_bytes_and_duration(progress.link_capacity(), 1s) / progress.flows_size()});
   }
   std::ranges::sort(files, {}, &QueuedFile::send_order);
   std::vector<std::optional<WallTime>> times(backlog.rows.size());

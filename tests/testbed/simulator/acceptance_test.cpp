@@ -31,7 +31,8 @@ TEST(AcceptanceTest, ThirtySatellitesBehindASlowDownlinkReportAheadOfTheirDataWi
   scenario.duration_s = 400;
   scenario.add_link(0, scenario.get_station(0), {.rate = 1_mbps, .delay = 10ms, .loss = 0.02});
   for (NodeIndex satellite = 0; satellite < kSatelliteCount; ++satellite) {
-    if (satellite > 0) scenario.add_link((satellite - 1) / 3, satellite, {.rate = 100_mbps, .delay = 5ms, .loss = 0.02});
+    if (satellite > 0)
+      scenario.add_link((satellite - 1) / 3, satellite, {.rate = 100_mbps, .delay = 5ms, .loss = 0.02});
     for (std::size_t index = 0; index < kFileCount; ++index) scenario.add_file(satellite, 100'000);
   }
   double released_counts[2];
