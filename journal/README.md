@@ -82,6 +82,7 @@ Before [One ledger](one-ledger.md), the ledger consisted of files in the stores.
 - [Slow ground nodes](slow-ground-nodes.md)
 - [The release protocol](release-protocol.md)
 - [SQL drivers, queries and delivery on the catalog](catalog-queries-and-delivery.md)
+- [The ground's record of every accepted file](acceptances.md)
 - [The catalog's release protocol](catalog.md)
 - [Keeping the promises of 0.3.0 on the catalog](delivery-promises.md)
 - [Review of deliveries, queries and the exported log](delivery-review.md)

@@ -97,8 +97,9 @@ def collect_events(fleet: LocalFleet, rejected_count: int = 0) -> Iterator[list[
     with ThreadingHTTPServer(("127.0.0.1", 0), Handler) as server:
         threading.Thread(target=server.serve_forever).start()
         options = ["--webhook", f"http://127.0.0.1:{server.server_port}/", "--webhook-secret", str(secret_path)]
+        options += ["--tenant", TENANT]
         try:
-            with run_release_command(fleet, "deliver", "--follow", "--tenant", TENANT, "--product-timeout=3s", *options):
+            with run_release_command(fleet, "deliver", "--follow", "--product-timeout=3s", *options):
                 yield events
         finally:
             server.shutdown()
@@ -122,11 +123,13 @@ def test_a_tenant_follows_a_product_and_sees_no_other_tenants(fleet: LocalFleet)
         progress = json.loads(run_status(TENANT, TENANT, "order", "--json").stdout)
         assert set(progress) == set(SCHEMAS["Progress"]["properties"])
         assert set(progress["files"][0]) == set(SCHEMAS["Progress"]["properties"]["files"]["items"]["properties"])
-        assert [progress[key] for key in ("kind", "state", "file_count", "size_bytes")] == ["product", "open", 2, 60_001_000]
+        assert [progress[key] for key in ("kind", "state", "file_count", "size_bytes")] == [
+            "product", "open", 2, 60_001_000]
         assert [(file["file_id"], file["state"]) for file in progress["files"]] == [
             (file_ids["scene"], "sending"), (file_ids["preview"], "released")]
         assert datetime.fromisoformat(progress["estimated_time"]) > datetime.now(timezone.utc)
-        assert re.search(r"order: open, 1 of 2 files released, .*, estimated 2", run_status(TENANT, TENANT, "order").stdout)
+        text = run_status(TENANT, TENANT, "order").stdout
+        assert re.search(r"order: open, 1 of 2 files released, .*, estimated 2", text)
         assert json.loads(run_status(TENANT, TENANT, file_ids["preview"], "--json").stdout)["state"] == "released"
 
         for order_id in "order", file_ids["scene"], file_ids["preview"]:
@@ -227,7 +230,8 @@ def test_a_dead_satellites_files_are_listed_declared_lost_and_delivered_after_it
 
     with collect_events(fleet) as events:
         assert declare_loss(operator)["tenants"] == [{"tenant": TENANT, "file_count": 300, "size_bytes": 30_000}]
-        wait_until(lambda: len(select_events(events, "file.lost")) == 300 and select_events(events, "product.incomplete"))
+        wait_until(lambda: len(select_events(events, "file.lost")) == 300)
+        wait_until(lambda: select_events(events, "product.incomplete"))
         assert {event["file_id"] for event in select_events(events, "file.lost")} == file_ids
         assert {file["state"] for file in select_events(events, "product.incomplete")[0]["missing"]} == {"lost"}
         assert list_states(operator) == {} and set(list_states(operator, "--state", "lost")) == file_ids
@@ -273,7 +277,8 @@ def test_the_files_of_a_replaced_spool_are_missing_until_they_are_declared_lost(
     source.start()
     source.send_files("--file-id", "new", "-", input="x")
     wait_until(lambda: list_states(operator) == {"old": "missing", "new": "queued"})
-    assert f'crossflow_tenant_missing_files{{tenant="{TENANT}"}} 1' in operator.ground.send_request("GET", "/metrics/fleet").text
+    metrics = operator.ground.send_request("GET", "/metrics/fleet").text
+    assert f'crossflow_tenant_missing_files{{tenant="{TENANT}"}} 1' in metrics
     assert re.search(rf"{TENANT} +1 +1 B", operator.run_command("declare-lost", "source").stdout)
     assert list_states(operator) == {"new": "queued"} and get_progress(fleet, "old")["state"] == "lost"
 

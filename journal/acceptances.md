@@ -1,0 +1,84 @@
+# The ground's record of every accepted file
+
+## The problem
+
+A trial killed a satellite that held 498 open files. `fleet transfers` named 144, because a telemetry report has room for 2 to 16 kB, and none after the key was revoked.
+A tenant learned of a cancelled or lost file only from `product.incomplete`, a day later, which listed the files that had arrived. No output had an estimate.
+
+The same trial now lists 482 open files beside 18 releases, of 500, before and after the revocation.
+
+## The protocol
+
+A satellite sends *batches* of new and changed records. One is unconfirmed at a time. A *stream* of batches starts with every open file, and the catalog keeps each satellite's stream ID and
+batch number. It refuses a batch whose predecessor it lacks, and the satellite then starts a new stream. That one rule covers a restored or lost catalog, a replaced spool, a cloned key and a
+satellite that returns after `declare-lost`. Nothing is stored on board. A batch without entries, every 10 s with a backlog and 30 s without, renews the progress and the time as of which the list is complete.
+
+| Carrier | Verdict |
+| --- | --- |
+| Status queries, which reach one ground node | They do not cross an open-loop downlink either, so they reach no further. They would have put a second protocol into the receiver |
+| Periodic telemetry, which each relay limits to 0.09% of its link | Cannot crowd, but the trial's link of 4 Mbit/s gives 450 B/s, so 500 entries need over a minute (computed) |
+| Messages to all ground nodes, paced by the source | Chosen. Relays of a541ae8 forward the new topic. The first node that confirms becomes the satellite's recorder, until a timeout |
+
+A source cannot see a slow link further on, but its data is already paced for it. So batches get 5% of the bytes that the data has used, a burst of 4 kB, and without data 0.09% of the first link, up to 1 kB/s.
+With 30 satellites, 3,000 files and one downlink of 1 Mbit/s (`AcceptanceTest`), all files were recorded after 2 s. In 300 s, 347 files were released instead of 348, and the uplink carried 7 B/s more for each satellite.
+
+**Data does not wait for its acceptance.** That would stop an open-loop pass, and add a round trip to each urgent file. A first batch leaves before the data, but the next one waits for 2 s, and a file
+that is acknowledged by then is never reported: the ledger has it. So the promise is that the catalog knows each file as of a stated time, and not that the row precedes the release. Files of under about 1.6 kB can outrun their entries.
+
+On a machine with a load of 100, 20,000 files of 1 kB took 8.3, 8.2 and 8.5 CPU seconds on the source with the record, and 7.6, 7.8 and 8.6 without. The ground took 5.6, 5.8 and 10.7 against 5.4, 5.6 and 9.6.
+
+## The table
+
+`acceptances` has the files that are not released. Only the ledger ends a file: one pair of statements applies its outcome, to a batch's rows and to new ledger rows, which a cursor follows once a second. A released file's row is deleted,
+and a cancelled, evicted or expired one's stays, as the queue of its webhook and the description for tenants. I first planned for the satellite to report each end, which doubles the entries and fails for a satellite that dies before its receipt.
+
+The stores' backup gets only ended rows, and those of a satellite that has been silent for a minute. Its records are never removed, so saving every row would have kept each backlogged file twice for good.
+
+**A loss is not in the ledger.** A cancellation there would give each file exactly one event, but a satellite that returns could then deliver nothing. So `lost` can be followed by a release. A file that a
+new stream lacks becomes `missing`, and raises an alert but no event, because the right volume may still be mounted again.
+
+**The list in telemetry stays.** It has the wait reasons, works while the catalog is down, and is all that a satellite of a541ae8 sends. Current telemetry overrules a row, and rows replace overdue telemetry.
+
+## The estimate
+
+The simulated fleet has 25 satellites, 3 tenants and 300 files of sizes that vary a hundredfold, on six satellites of uneven load. Each file gets an estimate after 15, 60 and 120 s, and waits of under 10 s are omitted. The cells are the median and p90 of
+the error relative to the true wait. The first five rows ran on seed 1 at four times the later rates and sizes.
+
+| Estimate | Static backlog | One slow satellite | New files arrive |
+| --- | --- | --- | --- |
+| The tenant's unsent bytes over its share, as the trial proposed | 213%, 1,181% | 142%, 1,122% | 180%, 1,249% |
+| The bytes ahead on the file's satellite over that flow's grant | Over half have no grant | The same | The same |
+| The same where there is a grant, and otherwise the next row | 21%, 77% | 47%, 99% | 39%, 78% |
+| The bytes ahead in the whole fleet, in the senders' order, over the tenant's share | 16%, 46% | 33%, 99% | 26%, 45% |
+| The later of the previous row and the grant's estimate | 16%, 50% | 33%, 99% | 28%, 51% |
+| The fleet's order alone, seeds 1 and 2 | 15 and 19% | 24 and 46% | 25 and 28% |
+| **Or, if later, the satellite's bytes ahead over its links' capacity,** seeds 1 and 2 | 15 and 19% | 22 and 35% | 25 and 28% |
+| The same on seeds 3 to 5, which were not used for the choice | 14 to 18%, 62 to 63% | 20 to 39%, 82 to 96% | 22 to 30%, 45 to 51% |
+
+I expected a flow's own grant to predict its files. But a tenant's share moves between its satellites from round to round, so a grant says little. In one run that I inspected, long waits were estimated too long, which fits a share that grows
+as other tenants finish. The slow satellite's smallest files were estimated at 10 to 80 s, and waited for 245 to 320 s.
+
+## Checks
+
+Each trial of `simulate-faults` runs the protocol, and half of them declare a live satellite lost. The auditor needs no clock: the files that a satellite holds while the catalog has batch n must be known once it has a complete batch n + 2.
+At the end, each row must have the ledger's outcome, or else the satellite's state. My first version skipped that last check in every trial, because it waited for more time than a trial has. Its counter of missing files, which stayed at 0 in 1,200 seeds, showed that.
+
+| Planted defect | Seeds of 300 that fail |
+| --- | --- |
+| A new stream omits the earlier files | 59 |
+| A cancelled file's row is deleted | 67 |
+| A vanished file stays queued | 24 |
+| The catalog continues a stream after a gap | 1, so a unit test checks it |
+
+Other simulations omit the protocol, as they omit telemetry (`records_acceptances`). With it, two tests failed on their fixed seeds. Both hold only for most seeds: `SmallFilesThatWaitForASlowReceiverMoveBeforeTheStationBypassesIt` failed on 11 of 40
+with the batches and on 12 without, and `AHundredSlowTenantsGetTheirShares` on 1 of 10 either way.
+
+## What remains
+
+1. Measure the catalog's load with 600 satellites under backlog, above all on PostgreSQL, where each entry is one statement under the write lock. Statements of many rows are the next step.
+2. `fleet transfers`, the fleet's metrics and each estimate scan the open rows, of the fleet or of one tenant. Above 200,000 queued files, a tenant gets no estimate.
+3. The estimate knows neither the contact plan nor the other tenants' backlogs. A satellite out of contact gets none, although the plan has its next pass.
+4. Find out why the slow satellite's small files wait for minutes in `ArrivalEstimateTest`. It may be a fault of the order between satellites.
+5. A file that a store loses after its release gives no `file.lost`, and a tenant's query still calls it released.
+6. Batches and confirmations are not signed, like telemetry. A relay with a valid key can add rows, or keep a satellite's files unknown, but cannot end a file.
+7. Ended rows are never removed, like the ledger's. `declare-lost` has no button on the operations page.
