@@ -70,7 +70,8 @@ clocks on either the satellites or the ground. The first run of each seed has th
 after every step. An eviction needs a marked file and a running submission of its tenant with a higher priority. An expiry needs the
 true time. The catalog must have the same outcome and description, and the file must not be released.
 
-Seeds 100000 to 103999 pass, with 2,724 evictions and 6,769 expiries. The checker found no defect in the product.
+Seeds 100000 to 103999 pass, with 2,724 evictions and 6,769 expiries. I then added the operator's mistakes with spools and
+node state, and ran only this second trial on each of the seeds 300000 to 303999: all pass, with 10,732 evictions and 26,376 expiries. The checker found no defect in the product.
 
 | Planted defect | Failing seeds of 300 |
 | --- | --- |
@@ -88,7 +89,7 @@ the catalog and as its terms allowed. The highest sampled usage was 31.2 MB, and
 ## What remains
 
 1. A second reader for `SpoolSpace`'s overdrafts and `SpoolUpdater::report_evictions()`.
-2. The removal trial has no operator mistakes and no reserves. Its checker does not require that an eviction was necessary, or that a
+2. The removal trial has no lost store or catalog, and no reserves. Its checker does not require that an eviction was necessary, or that a
    possible one happened; `EvictionTest` does.
 3. An eviction frees only bytes. Its record counts against the limits of files and memory until the ground confirms it.
 4. On a volume with snapshots, an eviction frees no block, and each retry of the new file can evict more.

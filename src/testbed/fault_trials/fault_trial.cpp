@@ -153,7 +153,12 @@ void run_removal_trial(std::uint64_t seed, TrialResult& result) {
       faults.push_back(
           {FaultKind::ClockSkew, node, to_virtual_time(node % 4), from_seconds(scenario.duration_s / 2), 30});
   }
-  TrialResult removal = run_transfer_trial(scenario, std::move(random_setup), {});
+  std::vector<OperatorErrorSetup> operator_errors = draw_operator_errors(scenario, random_setup.setup);
+  // The checker compares each outcome with the catalog, which these mistakes can take back.
+  std::erase_if(operator_errors, [](const OperatorErrorSetup& error) {
+    return error.kind >= OperatorErrorKind::StoreEmpty && error.kind <= OperatorErrorKind::CatalogLost;
+  });
+  TrialResult removal = run_transfer_trial(scenario, std::move(random_setup), operator_errors);
   for (Violation& violation : removal.violations)
     result.violations.emplace_back(std::move(violation)).message.insert(0, "with removal terms, ");
   for (const char* name : {"files_evicted", "files_expired"}) result.counts[name] = removal.counts[name];
