@@ -80,7 +80,8 @@ def test_filters_select_the_same_releases_in_the_command_and_the_api(site):
         file_ids += [release["file_id"] for release in page["releases"]]
     assert file_ids == ["a", "c", "foreign"]
     schemas = yaml.safe_load((REPOSITORY / "docs/openapi.yaml").read_text())["components"]["schemas"]
-    assert set(page["releases"][0]) == set(schemas["Release"]["properties"]) - {"loss", "deadline", "store_retired"}
+    optional_fields = {"loss", "deadline", "store_retired", "copies"}
+    assert set(page["releases"][0]) == set(schemas["Release"]["properties"]) - optional_fields
     for query in "limit=0", "cursor=zz", "order=size", "order=log&until=1h", "tenant=.hidden", "since=soon":
         assert site.ground.send_request("GET", f"/v1/releases?{query}").status == 400, query
 

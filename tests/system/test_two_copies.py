@@ -129,6 +129,25 @@ def test_nothing_is_acknowledged_while_only_one_store_works(fleet):
     wait_until(lambda: ground.get_faults() == {} and get_degraded_count(ground) == 0)
 
 
+def test_store_that_hangs_delays_no_file_beside_two_others(fleet):
+    ground, stores = start_pair(fleet)
+    third = add_directory(fleet, ground, "third")
+    source = fleet.nodes["source"]
+    fifo = third / ".crossflow/format"  # Each new session reads it.
+    fifo.rename(fifo.with_name("saved-format"))
+    os.mkfifo(fifo)
+    try:
+        for number in range(30):
+            content = os.urandom(20 << 20 if number % 10 == 0 else 100)
+            assert source.send_request("POST", f"/v1/transfers?tenant={TENANT}&file_id={number}", content).status == 201
+        wait_until(lambda: source.get_report()["sender"]["acknowledged_files"] == 30)
+    finally:
+        with open(fifo, "r+b", buffering=0):
+            fifo.with_name("saved-format").rename(fifo)
+    copied_ids = {path.name.partition(".")[0] for store in stores for path in list_copies(store)}
+    assert copied_ids == set(map(str, range(30)))
+
+
 def test_count_of_a_tenant_overrides_that_of_the_fleet(fleet):
     ground, stores = start_pair(fleet)
     for arguments in ["3"], ["0"], ["default"], ["2", "--tenant", "a/b"]:

@@ -11,23 +11,27 @@ namespace crossflow {
 
 class Database;
 
-/// Blocking. A key is a path with '/' as its separator.
+/// The table `documents`. Blocking. A key is a path with '/' as its separator. A call fails with Unavailable until a
+/// ground node has accepted the database as its catalog.
 class RecordStore {
  public:
-  virtual ~RecordStore() = default;
+  explicit RecordStore(Database& database) : database_(database) {}
 
   /// Fails with AlreadyExists. After Unavailable the record may still appear.
-  virtual Result<> create_record(const std::string& key, const std::string& text) = 0;
-  virtual Result<> replace_record(const std::string& key, const std::string& text) = 0;
-  virtual Result<std::optional<std::string>> read_record(const std::string& key) = 0;
-  virtual Result<bool> has_entry(const std::string& key) = 0;
+  Result<> create_record(const std::string& key, const std::string& text);
+  Result<> replace_record(const std::string& key, const std::string& text);
+  Result<std::optional<std::string>> read_record(const std::string& key);
+  Result<bool> has_entry(const std::string& key);
   /// Returns the sorted names of the direct children.
-  virtual Result<std::vector<std::string>> list_entries(const std::string& directory) = 0;
+  Result<std::vector<std::string>> list_entries(const std::string& directory);
   /// These succeed if there is nothing to remove.
-  virtual Result<> remove_record(const std::string& key) = 0;
-  virtual Result<> remove_directory(const std::string& directory) = 0;
+  Result<> remove_record(const std::string& key);
+  Result<> remove_directory(const std::string& directory);
   /// Returns whether the event `name` was confirmed, even if a restore has removed the records that preceded it.
-  virtual Result<bool> has_event(const std::string& name) = 0;
+  Result<bool> has_event(const std::string& name);
+
+ private:
+  Database& database_;
 };
 
 using RecordAccessor = std::function<Result<>(RecordStore&)>;
@@ -41,7 +45,6 @@ inline std::string get_event_name(std::string_view kind, std::uint64_t command_i
 /// A catalog's event is the cancellation of this file ID, because the stores' journals record that.
 FileKey get_event_key(std::string name);
 
-/// The table `documents`. A call fails with Unavailable until a ground node has accepted the database as its catalog.
 Result<> access_catalog_records(Database& database, const RecordAccessor& access);
 
 }  // namespace crossflow

@@ -150,6 +150,8 @@ std::optional<CopyBatch> CatalogStore::stage_copies(const CatalogState& state, s
       source.and_then([&](const auto&) { return CopyBatch::stage(guard_, selector_, state, requests, {store_index}); });
   if (batch) return std::move(*batch);
   std::erase_if(offers, [&](Offer* offer) {
+    // Operators must be able to command a fleet that lacks a store.
+    if (offer->proposal.record.key.file.tenant == kEventTenant) offer->proposal.has_copy = false;
     if (offer->proposal.has_copy) offer->fail(batch.error(), /*is_caused_by_store=*/false);
     return offer->proposal.has_copy;
   });

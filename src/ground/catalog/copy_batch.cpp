@@ -25,11 +25,8 @@ Result<CopyBatch> CopyBatch::stage(CatalogGuard& guard, StoreSelector& selector,
     excluded.insert(*index);
     if (*index >= state.stores.size()) continue;
     CopyBatch batch(guard, selector, state.stores[*index]);
-    const auto store_content = [&] { return batch.store_content(state, requests); };
-    // A large file takes seconds in one call, which does not show that its store is blocked.
-    const Result<> result = requests.front().source != nullptr
-                                ? store_content()
-                                : selector.measure_write(*index, byte_count, requests.size(), store_content);
+    const Result<> result = selector.measure_write(*index, byte_count, requests.size(),
+                                                   [&] { return batch.store_content(state, requests); });
     if (result) return batch;
     error = guard.record_store_error(*index, result.error());
     batch.discard_unrecorded_copies();

@@ -292,8 +292,10 @@ void CopyRepair::update_rows(DueFile& file) const {
   if (file.is_newly_absent) {
     for (const Copy& copy : file.copies) {
       const WallTime absence_time = copy.absence_time != 0 ? parse_stored_time(copy.absence_time) : now_;
-      update_row(copy, "UPDATE copies SET absence_time = $4, due_time = $5",
-                 {encode_stored_time(absence_time), encode_stored_time(absence_time + kRemovalDelay)});
+      update_row(copy, "UPDATE copies SET absence_time = $4, due_time = $5, state = $6",
+                 {encode_stored_time(absence_time), encode_stored_time(absence_time + kRemovalDelay),
+                  copy.presence == Presence::Intact ? "stored" : "obsolete"});
+      file.updates.back().sql += " AND state IN ('stored', 'degraded')";
     }
   }
   if (file.copies.empty() || file.is_newly_absent) return;

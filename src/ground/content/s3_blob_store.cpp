@@ -11,7 +11,7 @@ namespace crossflow {
 namespace {
 
 constexpr std::uint64_t kMinCopyPartBytes = 8 << 20;
-constexpr std::size_t kCopyThreadCount = 4;
+constexpr std::size_t kCopyThreadCount = 8;
 
 /// Lists are requested with encoding-type=url, because XML cannot hold every character of a key.
 std::string get_listed_key(pugi::xml_node page, const char* text) {

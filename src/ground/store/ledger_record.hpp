@@ -14,6 +14,9 @@
 
 namespace crossflow {
 
+/// The cancellation of one of its file IDs records an event, such as the confirmation of a command.
+inline constexpr char kEventTenant[] = "crossflow-history-events";
+
 struct ReleaseInfo {
   std::string name;
   std::uint64_t size = 0;

@@ -9,8 +9,6 @@ namespace crossflow {
 namespace {
 
 constexpr std::string_view kRecordSuffix = ".json";
-/// Its cancellations only advanced the history.
-constexpr std::string_view kEventTenant = "crossflow-history-events";
 constexpr int kMaxReplacementCount = 1000;
 
 class LedgerReader {

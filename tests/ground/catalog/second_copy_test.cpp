@@ -243,6 +243,7 @@ TEST_P(DirectoryCopyTest, OneWorkingStoreReleasesOnlyTheFilesThatNeedOneCopy) {
   EXPECT_TRUE(SampleFile({"other", "scene"}, 3, 100).deliver_file(*store));
   EXPECT_TRUE(store->probe_write_access(1));
   EXPECT_EQ(site->count_rows("files"), 1);
+  EXPECT_TRUE(store->cancel_file({{kEventTenant, "command"}}));
   require_value(store->get_guard().retire_store(1, /*is_lost=*/true));
   EXPECT_THAT(describe_result(store->get_guard().set_copy_count("third", 2)), HasSubstr("store add"));
 }
