@@ -280,3 +280,9 @@ That loss also slows the TCP connections to the stores. Stations raised the faul
 | row-318 | sat-0383 | 493 MB | 24.3 | 122.8 | 148.2 | 148.5 |
 | row-536 | sat-0413 | 428 MB | 41.8 | 137.2 | 146.8 | 147.3 |
 | row-633 | sat-0295 | 484 MB | 48.3 | 123.1 | 145.9 | 147.2 |
+
+## Where the ground hosts lose packets
+
+The question, for nine machines: do the uploads' TCP bursts cause the loss into a ground host, and does pacing or another congestion control remove it?
+
+The next question, for 128 machines, since nine did not reproduce the loss: with every placement, request, transaction, bypass and repair logged, why do large files share a store, and where do small files wait?

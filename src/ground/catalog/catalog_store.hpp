@@ -38,8 +38,8 @@ class CatalogStore final : public DeliveryStore {
   [[nodiscard]] std::optional<std::size_t> find_content_store_index(const FileKey& key) const override {
     return uploads_.find_store_index(key);
   }
-  Result<std::set<FileKey>> report_stalled_store(std::size_t content_store_index, const std::set<FileKey>& files,
-                                                 WallTime now) override {
+  Result<StallVerdict> report_stalled_store(std::size_t content_store_index, const std::set<FileKey>& files,
+                                            WallTime now) override {
     return uploads_.report_stalled_store(content_store_index, files, now);
   }
   [[nodiscard]] bool is_remote() const override;
@@ -81,7 +81,7 @@ class CatalogStore final : public DeliveryStore {
   const CatalogSettings catalog_settings_;
   const ContentHandler& content_handler_;
   Database& database_ = *catalog_settings_.database;
-  TransactionGroup transactions_{database_};
+  TransactionGroup transactions_{database_, catalog_settings_.read_clock};
   StoreSelector selector_;
   CatalogGuard guard_;
   Uploads uploads_;

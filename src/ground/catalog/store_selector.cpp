@@ -1,6 +1,7 @@
 #include "ground/catalog/store_selector.hpp"
 
 #include <algorithm>
+#include <tuple>
 
 namespace crossflow {
 namespace {
@@ -8,10 +9,12 @@ namespace {
 /// A write of this many bytes or files is expected to take as long as one more small write.
 constexpr double kBytesPerLatency = 4 << 20;
 constexpr double kFilesPerLatency = 64;
+/// Caps the rate that a fast small write promises, at 140 MB/s.
+constexpr Duration kMinLatency = 30ms;
 /// A store is slow if its latency exceeds that of the fastest by both this factor and this margin.
 constexpr int kSlowLatencyFactor = 4;
 constexpr Duration kSlowLatencyMargin = 100ms;
-/// Below the 3 s after which the store scheduler hedges a batch, because the hedge must go to another store.
+/// Below the 3 s after which the store scheduler hedges a batch again, because the hedge must go to another store.
 constexpr Duration kBlockedWriteDuration = 2s;
 
 }  // namespace
@@ -79,20 +82,27 @@ std::vector<std::size_t> StoreSelector::list_candidates(const StoreIndices& excl
   std::vector<std::size_t> indices;
   for (int tolerance = 0; tolerance < 3 && indices.empty(); ++tolerance) {
     for (std::size_t index = 0; index < stores_.size(); ++index) {
-      const bool is_tolerated[] = {stores_[index].is_healthy(now), stores_[index].is_usable, excluded.empty()};
+      const bool is_tolerated[] = {stores_[index].is_usable && stores_[index].penalty_end_time <= now,
+                                   stores_[index].is_usable, excluded.empty()};
       if (is_tolerated[tolerance] && stores_[index].is_active && !excluded.contains(index)) indices.push_back(index);
     }
   }
-  const auto is_blocked = [&](std::size_t index) { return stores_[index].is_blocked(now); };
-  if (!std::ranges::all_of(indices, is_blocked)) std::erase_if(indices, is_blocked);
-  std::optional<Duration> best;
-  for (const std::size_t index : indices) {
-    if (const auto latency = stores_[index].estimate_latency(now)) best = std::min(best.value_or(*latency), *latency);
-  }
-  if (!best) return indices;
-  std::erase_if(indices, [&](std::size_t index) {
-    return stores_[index].estimate_latency(now) > std::max(*best * kSlowLatencyFactor, *best + kSlowLatencyMargin);
-  });
+  // In increasing order of slowness. A store without a recent write counts as the fastest, so that it gets a try.
+  const auto get_slowness = [&](std::size_t index) {
+    const Store& store = stores_[index];
+    return std::tuple(now < store.stall_end_time, store.is_blocked(now), store.estimate_latency(now));
+  };
+  std::ranges::stable_sort(indices, {}, get_slowness);
+  if (indices.empty()) return indices;
+  auto limit = get_slowness(indices[0]);
+  const auto first_measured =
+      std::ranges::find_if(indices, [&](std::size_t index) { return get_slowness(index) > limit; });
+  std::optional<Duration>& max_latency = std::get<2>(limit);
+  if (!max_latency && first_measured != indices.end()) max_latency = stores_[*first_measured].estimate_latency(now);
+  if (max_latency) max_latency = std::max(*max_latency * kSlowLatencyFactor, *max_latency + kSlowLatencyMargin);
+  // If most stores seem slow, the few others would get the load of all, and become slower than those.
+  const std::size_t min_count = (indices.size() - 1) / 2;
+  while (indices.size() > min_count && get_slowness(indices.back()) > limit) indices.pop_back();
   return indices;
 }
 
@@ -100,9 +110,26 @@ std::optional<std::size_t> StoreSelector::choose_store(const StoreIndices& exclu
   std::vector<std::size_t> indices = list_candidates(excluded);
   if (indices.empty()) return std::nullopt;
   const std::lock_guard lock(mutex_);
+  const TimePoint now = read_clock_();
   std::ranges::rotate(indices, indices.begin() + static_cast<std::ptrdiff_t>(random_.draw_below(indices.size())));
   // Stores that have just begun to hang thus take only their share of the caller's threads.
-  return std::ranges::min(indices, {}, [this](std::size_t index) { return stores_[index].start_times.size(); });
+  return std::ranges::min(indices, {}, [&](std::size_t index) {
+    const Store& store = stores_[index];
+    return std::tuple(now < store.stall_end_time, store.start_times.size(),
+                      store.estimate_latency(now).value_or(Duration()) / kSlowLatencyMargin);
+  });
+}
+
+std::optional<double> StoreSelector::estimate_best_rate(std::size_t store_index) {
+  std::optional<Duration> best;
+  const std::vector<std::size_t> indices = list_candidates({store_index});
+  const std::lock_guard lock(mutex_);
+  for (const std::size_t index : indices) {
+    if (const auto latency = stores_[index].estimate_latency(read_clock_()))
+      best = std::min(best.value_or(*latency), *latency);
+  }
+  if (!best) return std::nullopt;
+  return kBytesPerLatency / to_seconds(std::max(*best, kMinLatency));
 }
 
 bool StoreSelector::has_alternative(std::size_t store_index) {

@@ -30,7 +30,7 @@ class StoreSelector {
   /// A store is unusable while it fails its check.
   void set_usable(std::size_t store_index, bool is_usable);
   void record_error(std::size_t store_index);
-  /// Replaces the stores that any node has reported as stalled. They count as having an error for `duration`.
+  /// Replaces the stores that any node has reported as stalled. They count as the slowest for `duration`.
   void set_stalled_stores(const StoreIndices& indices, Duration duration);
   /// Measures `write()`, which stores `byte_count` bytes in `file_count` files, and returns its result.
   auto measure_write(std::size_t store_index, std::uint64_t byte_count, std::size_t file_count, const auto& write) {
@@ -40,11 +40,13 @@ class StoreSelector {
     return result;
   }
 
-  /// Returns the usable stores outside `excluded` that have no recent error, and are not far slower than the fastest.
-  /// Without any, it ignores errors, and then that a store is unusable.
+  /// Returns the usable stores outside `excluded` that have no recent error. Without any, it ignores errors, and then
+  /// that a store is unusable. It omits those that are far slower than the fastest, but keeps about half.
   [[nodiscard]] std::vector<std::size_t> list_candidates(const StoreIndices& excluded);
-  /// Returns a random one of the candidates with the fewest running writes.
+  /// Returns a random one of the fastest among the candidates with the fewest running writes.
   [[nodiscard]] std::optional<std::size_t> choose_store(const StoreIndices& excluded);
+  /// Returns the bytes per second of one writer to the fastest store but `store_index`, if any has had a recent write.
+  [[nodiscard]] std::optional<double> estimate_best_rate(std::size_t store_index);
   /// Returns whether another store than `store_index` is usable and has no recent error.
   [[nodiscard]] bool has_alternative(std::size_t store_index);
 

@@ -5,12 +5,17 @@
 namespace crossflow {
 
 Result<StatementResults> TransactionGroup::run_write(Statements statements) {
+  // The commit of a file has about ten transactions.
+  constexpr Duration kMaxUsualLatency = 250ms;
+  constexpr Duration kDelayLifetime = 1s;
+  const TimePoint start_time = read_clock_();
   Request request{std::move(statements)};
   Request* const requests[] = {&request};
   std::ignore = group_.commit_items(requests, [this](const std::vector<Request*>& group) {
     run_group(group);
     return Result<>();
   });
+  if (const TimePoint now = read_clock_(); now - start_time > kMaxUsualLatency) delay_end_time_ = now + kDelayLifetime;
   return std::move(request.results);
 }
 

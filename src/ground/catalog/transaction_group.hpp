@@ -1,6 +1,9 @@
 // Lets the concurrent write transactions of one process share one commit.
 #pragma once
 
+#include <atomic>
+
+#include "ground/catalog/store_selector.hpp"
 #include "ground/database/database.hpp"
 #include "ground/store/group_commit.hpp"
 
@@ -9,10 +12,12 @@ namespace crossflow {
 /// Blocking and thread-safe.
 class TransactionGroup {
  public:
-  explicit TransactionGroup(Database& database) : database_(database) {}
+  TransactionGroup(Database& database, Clock read_clock) : database_(database), read_clock_(std::move(read_clock)) {}
 
   /// As Database::run_write(). After any error but Conflict, the transaction may have committed.
   Result<StatementResults> run_write(Statements statements);
+  /// True if a transaction has lately taken so long that the catalog explains calls that take seconds.
+  [[nodiscard]] bool has_recent_delay() const { return read_clock_() < delay_end_time_.load(); }
   [[nodiscard]] Database& get_database() const { return database_; }
 
  private:
@@ -24,7 +29,9 @@ class TransactionGroup {
   void run_group(std::span<Request* const> requests);
 
   Database& database_;
+  const Clock read_clock_;
   GroupCommit<Request*> group_;
+  std::atomic<TimePoint> delay_end_time_ = TimePoint::min();
 };
 
 }  // namespace crossflow

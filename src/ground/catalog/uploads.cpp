@@ -13,15 +13,10 @@ namespace crossflow {
 namespace {
 
 constexpr std::size_t kMaxCachedUploadCount = 10'000;
-/// An upload counts as load on its store for this long after its latest segment.
-constexpr Duration kLoadDuration = 30s;
+/// An upload counts as load on its store for this long after its latest segment, since shorter files preempt it.
+constexpr Duration kLoadDuration = 5min;
 /// What an upload may wait for its store, besides the time to send its stored bytes again.
 constexpr Duration kMinStallDuration = 2s;
-constexpr double kResendBytesPerSecond = 50e6;
-/// An upload that advances faster stays in its store.
-constexpr double kMaxStalledBytesPerSecond = kResendBytesPerSecond / 4;
-/// Evidence of a stall expires after this long, so that two separate slow writes move no upload.
-constexpr Duration kStallReportLifetime = 10s;
 /// New files avoid a stalled store for this long after the last report.
 constexpr Duration kStallAvoidanceDuration = 30s;
 /// If every store is slow, a file must still finish in one of them.
@@ -194,7 +189,8 @@ Result<std::optional<UploadRow>> Uploads::acquire_upload(const StagedFile& file,
                                                   file.key.file.file_id)};
   StoreIndices excluded;
   for (std::size_t count = 0; count <= locations_.size() && !selector_.list_candidates(excluded).empty(); ++count) {
-    ASSIGN_OR_RETURN(auto row, insert_upload(file, excluded, now));
+    ASSIGN_OR_RETURN(
+        auto row, registration_locks_.run_exclusively(file.key, [&] { return register_upload(file, excluded, now); }));
     if (!row) return row;
     if (has_layout(*row, file)) {
       const Result<bool> is_started = start_upload_once(file.key, *row);
@@ -221,14 +217,9 @@ Result<bool> Uploads::start_upload_once(const DeliveryKey& key, UploadRow& row) 
     const auto entry = started_uploads_.find(key);
     return entry != started_uploads_.end() && entry->second.id == row.id ? &entry->second : nullptr;
   };
-  std::unique_lock lock(mutex_);
-  if (started_uploads_.size() == kMaxCachedUploadCount) started_uploads_.clear();
-  // Before the store is called, so that find_store_index() names it even if that call hangs.
-  if (find_cached_row() == nullptr || !row.upload.upload_id.empty()) started_uploads_[key] = row;
-  lock.unlock();
   if (!row.upload.upload_id.empty()) return true;
   return start_locks_.run_exclusively(make_upload_lock_key(key.file, row.id), [&]() -> Result<bool> {
-    lock.lock();
+    std::unique_lock lock(mutex_);
     const UploadRow* const earlier_row = find_cached_row();
     if (earlier_row != nullptr) row = *earlier_row;
     lock.unlock();
@@ -241,33 +232,47 @@ Result<bool> Uploads::start_upload_once(const DeliveryKey& key, UploadRow& row) 
   });
 }
 
-Result<std::optional<UploadRow>> Uploads::insert_upload(const StagedFile& file, const StoreIndices& excluded,
-                                                        WallTime now) {
+Result<std::optional<UploadRow>> Uploads::register_upload(const StagedFile& file, const StoreIndices& excluded,
+                                                          WallTime now) {
+  std::unique_lock lock(mutex_);
+  if (const auto entry = started_uploads_.find(file.key); entry != started_uploads_.end()) return entry->second;
+  lock.unlock();
+  Statements statements{make_upload_query(file.key), make_stalled_store_query(now)};
+  statements[0].sql += fmt::format(" AND {}", kIsUndecided);
+  // All but one node find the row, and need not wait for the write lock.
+  ASSIGN_OR_RETURN(StatementResults results, database_.run_read(statements));
+  StoreIndices stalled_indices;
+  for (const SqlRow& row : results[1].rows) stalled_indices.insert(row[0].get_unsigned());
+  selector_.set_stalled_stores(stalled_indices, kStallAvoidanceDuration);
+  if (results[0].rows.empty()) {
+    ASSIGN_OR_RETURN(results, transactions_.run_write({make_insertion(file, excluded, now), statements[0]}));
+    results.erase(results.begin());
+  }
+  std::optional<UploadRow> row = parse_optional_row(results[0]);
+  lock.lock();
+  if (started_uploads_.size() == kMaxCachedUploadCount) started_uploads_.clear();
+  // Before the store is called, so that find_store_index() names it even if that call hangs.
+  if (row) started_uploads_[file.key] = *row;
+  return row;
+}
+
+Statement Uploads::make_insertion(const StagedFile& file, const StoreIndices& excluded, WallTime now) {
   std::unique_lock lock(mutex_);
   const std::uint64_t id = random_() >> 1;
   lock.unlock();
   // The choice is made under the catalog's lock, so that concurrent files of different nodes see each other.
-  const Statement insertion = make_key_statement(
+  return make_key_statement(
       fmt::format(
           "INSERT INTO uploads SELECT $4, $1, $2, $3, store_id, NULL, $5, $6, $5, NULL, $7 FROM stores"
           " WHERE state = 'active' AND $8 LIKE '%,' || store_id || ',%' AND {} AND NOT EXISTS (SELECT 1 FROM uploads "
           "WHERE {})"
-          " ORDER BY store_id IN (SELECT store_id FROM stalled_stores WHERE end_time > $7),"
-          " (SELECT COALESCE(SUM(remaining_bytes), 0) FROM uploads"
+          " ORDER BY (SELECT COALESCE(SUM(remaining_bytes), 0) FROM uploads"
           " WHERE uploads.store_id = stores.store_id AND lease_time > $9), (store_id + $4 % 1000) % $10 LIMIT 1",
           kIsUndecided, kHasKey),
       file.key,
       {id, file.size, file.segment_bytes, encode_stored_time(now),
        fmt::format(",{},", fmt::join(selector_.list_candidates(excluded), ",")),
        encode_stored_time(now - kLoadDuration), locations_.size()});
-  Statement query = make_upload_query(file.key);
-  query.sql += fmt::format(" AND {}", kIsUndecided);
-  ASSIGN_OR_RETURN(const StatementResults results,
-                   transactions_.run_write({insertion, query, make_stalled_store_query(now)}));
-  StoreIndices stalled_indices;
-  for (const SqlRow& row : results[2].rows) stalled_indices.insert(row[0].get_unsigned());
-  selector_.set_stalled_stores(stalled_indices, kStallAvoidanceDuration);
-  return parse_optional_row(results[1]);
 }
 
 Result<> Uploads::start_upload(UploadRow& row) {
@@ -380,7 +385,9 @@ void Uploads::record_store_error(const DeliveryKey& key, std::size_t store_index
   if (move_counts_.size() >= kMaxCachedUploadCount) move_counts_.clear();
   const int delay_factor = 1 << (3 * std::min(move_counts_[key.file], kMaxMoveCount));
   lock.unlock();
-  if (!should_move_upload(*row, delay_factor * kMinStallDuration)) return;
+  const auto stall = stall_meter_.record_stall(row->id, {{row->id, row->size - row->remaining_bytes}},
+                                               selector_.estimate_best_rate(store_index), read_clock_());
+  if (!stall || !should_move_upload(*row, *stall, delay_factor * kMinStallDuration)) return;
   lock.lock();
   ++move_counts_[key.file];
   lock.unlock();
@@ -389,44 +396,44 @@ void Uploads::record_store_error(const DeliveryKey& key, std::size_t store_index
   forget_upload(key.file);
 }
 
-bool Uploads::should_move_upload(const UploadRow& row, Duration min_duration) {
-  const TimePoint now = read_clock_();
-  std::unique_lock lock(mutex_);
-  if (stalls_.size() == kMaxCachedUploadCount) stalls_.clear();
-  Stall& stall = stalls_.try_emplace(row.id, now, row.remaining_bytes, now).first->second;
-  // The store works for another node, or has worked meanwhile.
-  const auto progress_bytes = static_cast<double>(subtract_saturating(stall.remaining_bytes, row.remaining_bytes));
-  if (progress_bytes > kMaxStalledBytesPerSecond * to_seconds(std::max(kMinStallDuration, now - stall.start_time)) ||
-      now > stall.report_time + kStallReportLifetime)
-    stall = {now, row.remaining_bytes};
-  stall.report_time = now;
-  const auto stored_bytes = static_cast<double>(row.size - row.remaining_bytes);
-  if (now - stall.start_time < min_duration + from_seconds(stored_bytes / kResendBytesPerSecond)) return false;
-  lock.unlock();
+bool Uploads::should_move_upload(const UploadRow& row, const StallMeter::Stall& stall, Duration min_duration) {
+  if (!stall.justifies_move(row.size - row.remaining_bytes, row.remaining_bytes, min_duration)) return false;
   return std::ranges::any_of(selector_.list_candidates({row.store_index}),
                              [&](std::size_t index) { return locations_[index].store->has_space(row.size); });
 }
 
-Result<std::set<FileKey>> Uploads::report_stalled_store(std::size_t store_index, const std::set<FileKey>& files,
-                                                        WallTime now) {
+Result<StallVerdict> Uploads::report_stalled_store(std::size_t store_index, const std::set<FileKey>& files,
+                                                   WallTime now) {
   ASSIGN_OR_RETURN(
-      const StatementResults results,
-      transactions_.run_write(
-          {{"INSERT INTO stalled_stores VALUES ($1, $2) ON CONFLICT (store_id) DO UPDATE SET end_time = $2",
-            {store_index, encode_stored_time(now + kStallAvoidanceDuration)}},
-           {fmt::format("SELECT {} FROM uploads WHERE store_id = $1 AND staging_hash IS NOT NULL", kColumns),
-            {store_index}}}));
-  selector_.record_error(store_index);
+      const auto upload_rows,
+      database_.read_rows(
+          {fmt::format("SELECT {} FROM uploads WHERE store_id = $1 AND staging_hash IS NOT NULL", kColumns),
+           {store_index}}));
+  std::vector<UploadRow> rows;
+  StallMeter::Progress progress;
+  for (const SqlRow& columns : upload_rows) {
+    const UploadRow& row = rows.emplace_back(parse_upload_row(columns));
+    progress[row.id] = row.size - row.remaining_bytes;
+  }
+  std::optional<StallMeter::Stall> stall;
+  if (!transactions_.has_recent_delay())
+    stall = stall_meter_.record_stall(store_index, progress, selector_.estimate_best_rate(store_index), read_clock_());
+  const bool is_slow = stall && stall->duration >= kMinStallDuration;
+  if (is_slow) {
+    RETURN_IF_ERROR(transactions_.run_write(
+        {{"INSERT INTO stalled_stores VALUES ($1, $2) ON CONFLICT (store_id) DO UPDATE SET end_time = $2",
+          {store_index, encode_stored_time(now + kStallAvoidanceDuration)}}}));
+    selector_.record_error(store_index);
+  }
   const bool has_alternative = selector_.has_alternative(store_index);
   std::set<FileKey> moved_files = files;  // A file without a row here has been moved by another node.
-  for (const SqlRow& columns : results[1].rows) {
-    const UploadRow row = parse_upload_row(columns);
+  for (const UploadRow& row : rows) {
     const FileKey& file = row.upload.attempt.file;
     if (!files.contains(file)) continue;
     std::unique_lock lock(mutex_);
     const bool may_move = has_alternative && move_counts_[file] < kMaxMoveCount;
     lock.unlock();
-    if (may_move && should_move_upload(row, kMinStallDuration)) {
+    if (may_move && stall && should_move_upload(row, *stall, kMinStallDuration)) {
       RETURN_IF_ERROR(transactions_.run_write({{std::string(kAbandonment) + "upload_id = $1", {row.id}}}));
     } else {
       moved_files.erase(file);
@@ -436,7 +443,7 @@ Result<std::set<FileKey>> Uploads::report_stalled_store(std::size_t store_index,
   const std::lock_guard lock(mutex_);
   if (move_counts_.size() >= kMaxCachedUploadCount) move_counts_.clear();
   for (const FileKey& file : moved_files) ++move_counts_[file];
-  return moved_files;
+  return StallVerdict{is_slow, std::move(moved_files)};
 }
 
 DeliveryKey Uploads::make_lock_key(const DeliveryKey& key) const {

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "ground/catalog/recovery.hpp"
+#include "ground/catalog/stall_meter.hpp"
 #include "ground/catalog/store_selector.hpp"
 #include "ground/catalog/transaction_group.hpp"
 #include "ground/store/file_locks.hpp"
@@ -57,7 +58,7 @@ class Uploads {
   void record_store_error(const DeliveryKey& key, std::size_t store_index);
 
   /// See DeliveryStore::report_stalled_store().
-  Result<std::set<FileKey>> report_stalled_store(std::size_t store_index, const std::set<FileKey>& files, WallTime now);
+  Result<StallVerdict> report_stalled_store(std::size_t store_index, const std::set<FileKey>& files, WallTime now);
 
   /// Returns a key that differs between the uploads of `key`, so that a call that hangs in one blocks none in the next.
   [[nodiscard]] DeliveryKey make_lock_key(const DeliveryKey& key) const;
@@ -65,18 +66,13 @@ class Uploads {
   [[nodiscard]] std::optional<std::size_t> find_store_index(const FileKey& key) const;
 
  private:
-  struct Stall {
-    TimePoint start_time;
-    std::uint64_t remaining_bytes = 0;
-    TimePoint report_time;  ///< Of the latest evidence.
-  };
-
-  /// Records evidence that the store of `row` fails or stalls. Returns whether the upload has advanced so slowly, and
-  /// for so long, that sending it again is faster, and another store has space for it.
-  bool should_move_upload(const UploadRow& row, Duration min_duration);
+  /// Returns whether sending `row` again is faster than waiting, and another store has space for it.
+  bool should_move_upload(const UploadRow& row, const StallMeter::Stall& stall, Duration min_duration);
   /// Returns nullopt if the file ID is decided.
   Result<std::optional<UploadRow>> acquire_upload(const StagedFile& file, WallTime now);
-  Result<std::optional<UploadRow>> insert_upload(const StagedFile& file, const StoreIndices& excluded, WallTime now);
+  /// Finds or inserts the row, and caches it.
+  Result<std::optional<UploadRow>> register_upload(const StagedFile& file, const StoreIndices& excluded, WallTime now);
+  Statement make_insertion(const StagedFile& file, const StoreIndices& excluded, WallTime now);
   /// Gives `row` its handle. Returns false if the upload has ended meanwhile.
   Result<bool> start_upload_once(const DeliveryKey& key, UploadRow& row);
   Result<> start_upload(UploadRow& row);
@@ -99,14 +95,15 @@ class Uploads {
   const DeliveryStoreSettings settings_;
   const Clock read_clock_;
   ReadBack read_back_{settings_};
+  FileLocks registration_locks_;
   FileLocks start_locks_;
+  StallMeter stall_meter_;  ///< By store index, and for errors by upload ID.
 
   mutable std::mutex mutex_;  // Guards the members below.
   Random random_;
   std::map<DeliveryKey, UploadRow>
-      started_uploads_;                    // A cache, which each write validates. A row without a handle is starting.
-  std::map<FileKey, int> move_counts_;     // Of the moves for a stall that this process has seen.
-  std::map<std::uint64_t, Stall> stalls_;  // By upload ID.
+      started_uploads_;                 // A cache, which each write validates. A row without a handle is starting.
+  std::map<FileKey, int> move_counts_;  // Of the moves for a stall that this process has seen.
 };
 
 }  // namespace crossflow

@@ -14,6 +14,8 @@ namespace {
 
 /// After this silence, the servers are asked whether another has become the primary.
 constexpr Duration kProbeDelay = 500ms;
+/// With one listed server, only a moved address can help, and each probe's connection loads a server that is busy.
+constexpr Duration kSingleServerProbeDelay = 2s;
 constexpr Duration kReplyTimeout = 30s;
 constexpr Duration kSearchInterval = 10s;
 /// A server accepts 100 connections by default, which all nodes and commands share.
@@ -127,12 +129,13 @@ class PostgresDatabase final : public Database {
       connection = take_connection(*primary);
       if (!connection) return make_rollback_error({ErrorCode::Unavailable, "the primary accepts no connection"});
     }
-    Duration next_probe_silence = kProbeDelay;
+    const Duration probe_delay = servers_.size() == 1 ? kSingleServerProbeDelay : kProbeDelay;
+    Duration next_probe_silence = probe_delay;
     const auto handle_silence = [&](Duration silence) -> Result<> {
       if (silence >= kReplyTimeout)
         return make_error(ErrorCode::Unavailable, "no reply within {} s", kReplyTimeout / 1s);
       if (get_primary() == primary && silence >= next_probe_silence) {
-        next_probe_silence = silence + kProbeDelay;
+        next_probe_silence = silence + probe_delay;
         std::ignore = find_primary();
       }
       return get_primary() == primary ? Result<>() : make_error(ErrorCode::Unavailable, "the primary has changed");

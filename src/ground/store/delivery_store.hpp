@@ -47,6 +47,11 @@ struct WholeFile {
   ContentPieces content;
 };
 
+struct StallVerdict {
+  bool is_slow = false;
+  std::set<FileKey> moved_files;  ///< Their further segments go to another store.
+};
+
 struct DeliveryStatus {
   /// The ledger's record for the file ID. It is final, and this process has synced it and its publication, so a receipt
   /// may be signed. If its manifest hash is not the caller's, the caller's file is in conflict.
@@ -113,10 +118,10 @@ class DeliveryStore {
   [[nodiscard]] virtual std::size_t get_content_store_count() const = 0;
   /// Does not block. Returns the content store that further writes of `key` go to, or nullopt if that is not known yet.
   [[nodiscard]] virtual std::optional<std::size_t> find_content_store_index(const FileKey& key) const = 0;
-  /// Call it about every second while writes to that content store take seconds. It does not access that store. New
-  /// files of all nodes then avoid it. Returns those of `files` whose further segments go to another store.
-  virtual Result<std::set<FileKey>> report_stalled_store(std::size_t content_store_index,
-                                                         const std::set<FileKey>& files, WallTime now) = 0;
+  /// Call it about every second while segments wait seconds for that content store. It does not access that store. If
+  /// the store is slow and not only busy, new files of all nodes avoid it.
+  virtual Result<StallVerdict> report_stalled_store(std::size_t content_store_index, const std::set<FileKey>& files,
+                                                    WallTime now) = 0;
   /// True if each operation of the store waits for a network request, so that many calls must overlap.
   [[nodiscard]] virtual bool is_remote() const = 0;
   /// Durably creates and then removes a record of `byte_count` > 0 bytes that belongs to no tenant. This distinguishes

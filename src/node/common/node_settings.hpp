@@ -65,8 +65,8 @@ struct NodeSettings {
   ByteCount relay_buffer_bytes = 128 << 20;
   ByteCount spool_bytes = 512'000'000'000;
   ByteCount express_file_bytes = 10'000'000;
-  /// The segments of a larger file are spread over the ground nodes.
-  ByteCount striped_file_bytes = 1'000'000'000;
+  /// The segments of a larger file are spread over the ground nodes, since it can arrive too fast for one.
+  ByteCount striped_file_bytes = 64'000'000;
   /// The S3 store needs at least 5 MiB. Smaller values let tests cover many segments with small files.
   ByteCount min_segment_bytes = 8 << 20;
   /// A ground node spills incomplete segments beyond this size to its scratch directory.

@@ -4,8 +4,10 @@
 
 namespace crossflow {
 
-void SlowStoreDetector::update_delays(const std::map<std::size_t, StoreDelay>& delays) {
+void SlowStoreDetector::update_delays(const std::map<std::size_t, StoreDelay>& delays, TimePoint now) {
+  std::erase_if(move_end_times_, [now](const auto& entry) { return now >= entry.second; });
   std::set<std::size_t> slow_indices;
+  for (const auto& [index, end_time] : move_end_times_) slow_indices.insert(index);
   std::size_t delayed_count = 0;
   for (const auto& [index, delay] : delays) {
     if (delay.current >= (slow_indices_.contains(index) ? kSlowDelay / 2 : kSlowDelay)) slow_indices.insert(index);
@@ -33,7 +35,8 @@ void SlowStoreDetector::add_faults(const std::vector<std::string>& store_names,
   for (const std::size_t index : slow_indices_) {
     faults.push_back({fmt::format("slow store {}", index),
                       fmt::format("{}: {}. Files of the other stores are not delayed. Check the store's load and disks",
-                                  index < store_names.size() ? store_names[index] : "an added store", symptom)});
+                                  index < store_names.size() ? store_names[index] : "an added store",
+                                  move_end_times_.contains(index) ? "files have moved to faster stores" : symptom)});
   }
 }
 

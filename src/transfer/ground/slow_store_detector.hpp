@@ -25,7 +25,10 @@ class SlowStoreDetector {
   explicit SlowStoreDetector(std::size_t store_count) : store_count_(store_count) {}
 
   /// `delays` covers the working stores that the node has used lately, by content store index.
-  void update_delays(const std::map<std::size_t, StoreDelay>& delays);
+  void update_delays(const std::map<std::size_t, StoreDelay>& delays, TimePoint now);
+  /// Files have left the store because it is slow. It has no segments then, but counts as slow for a while.
+  void record_move(std::size_t index, TimePoint now) { move_end_times_[index] = now + 3 * kSlowDelay; }
+  [[nodiscard]] bool has_recent_move() const { return !move_end_times_.empty(); }
 
   [[nodiscard]] std::size_t get_slow_store_count() const { return slow_indices_.size(); }
   /// True if most stores are slow for this node, so that the cause may be the node or its network.
@@ -36,6 +39,7 @@ class SlowStoreDetector {
  private:
   std::size_t store_count_;
   std::set<std::size_t> slow_indices_;
+  std::map<std::size_t, TimePoint> move_end_times_;
   bool is_node_suspected_ = false;
 };
 

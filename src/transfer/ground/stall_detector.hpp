@@ -11,8 +11,7 @@ namespace crossflow {
 
 class StallDetector {
  public:
-  /// Three times the latency at which a write window keeps a saturated store.
-  static constexpr Duration kMinStallDuration = 3s;
+  explicit StallDetector(Duration min_duration) : min_duration_(min_duration) {}
 
   void record_write(std::optional<std::size_t> content_store_index, Duration latency) {
     if (writes_.size() == kWriteCount) writes_.pop_front();
@@ -26,7 +25,7 @@ class StallDetector {
       if (!content_store_index || write.content_store_index != content_store_index)
         slow_excess += 3 * write.latency > duration ? 1 : -1;
     }
-    return duration >= kMinStallDuration && slow_excess <= 0;
+    return duration >= min_duration_ && slow_excess <= 0;
   }
 
  private:
@@ -37,6 +36,7 @@ class StallDetector {
     Duration latency;
   };
 
+  Duration min_duration_;
   std::deque<Write> writes_;  ///< The latest that have finished.
 };
 

@@ -4,6 +4,8 @@
 namespace crossflow {
 namespace {
 
+constexpr Duration kReportInterval = 900ms;
+
 const FileKey* find_file(const SegmentTask& task) {
   const auto assembly = task.assembly.lock();
   return assembly ? &assembly->get_header()->key.file : nullptr;
@@ -13,14 +15,14 @@ const FileKey* find_file(const SegmentTask& task) {
 
 void StoreScheduler::hedge_stalled_batches(TimePoint now) {
   // A hedge can go to a store that is not yet known to be blocked too, so a task gets one attempt for each store.
-  const auto may_hedge = [&](const SegmentTask& task) {
-    return task.hedge_count + 1 < store_.get_content_store_count();
-  };
+  const auto may_hedge = [&](const SegmentTask& task) { return task.hedge_count < store_.get_content_store_count(); };
   std::vector<RunningJob> stalled_jobs;
   for (const auto& [id, running] : running_jobs_) {
     const SegmentJob& job = *running.job;
-    if (job.segment_class == SegmentClass::SingleSegment && stalls_.is_stalled(std::nullopt, now - job.start_time) &&
-        std::ranges::any_of(job.tasks, may_hedge))
+    if (job.segment_class != SegmentClass::SingleSegment) continue;
+    // A hedge only adds load if the catalog is the cause, so the later ones wait longer.
+    const StallDetector& detector = job.tasks.front().hedge_count == 0 ? small_file_stalls_ : stalls_;
+    if (detector.is_stalled(std::nullopt, now - job.start_time) && std::ranges::any_of(job.tasks, may_hedge))
       stalled_jobs.push_back(running);
   }
   // The first call continues. The catalog decides between the two as it does between two nodes.
@@ -38,7 +40,9 @@ void StoreScheduler::report_stalled_stores(TimePoint now, WallTime wall_time) {
   for (const auto& [id, running] : running_jobs_) {
     const FileKey& file = running.job->get_first_file();
     const std::optional<std::size_t> index = find_content_store_index(file);
-    if (index && !reported_store_indices_.contains(*index) && stalls_.is_stalled(*index, now - running.job->start_time))
+    // The write window keeps the writes to a slow store short, so its segments wait in the queue instead.
+    const Duration delay = now - running.job->oldest_decode_time.value_or(running.job->start_time);
+    if (index && now >= next_report_times_[*index] && stalls_.is_stalled(*index, delay))
       stalled_files[*index].insert(file);
   }
   for (auto& [index, files] : stalled_files) {
@@ -46,15 +50,15 @@ void StoreScheduler::report_stalled_stores(TimePoint now, WallTime wall_time) {
       if (const FileKey* file = find_file(task)) stalled.insert(*file);
       return false;
     });
-    reported_store_indices_.insert(index);
-    executor_.submit_work(
-        [this, store_index = index, keys = files, wall_time] {
-          return store_.report_stalled_store(store_index, keys, wall_time);
-        },
-        [this, store_index = index](const Result<std::set<FileKey>>& moved_files, TimePoint finish_time) {
-          reported_store_indices_.erase(store_index);
-          if (moved_files && !moved_files->empty()) requeue_moved_files(*moved_files, finish_time);
-        });
+    next_report_times_[index] = TimePoint::max();
+    executor_.submit_work([this, store_index = index, keys = files,
+                           wall_time] { return store_.report_stalled_store(store_index, keys, wall_time); },
+                          [this, store_index = index](const Result<StallVerdict>& verdict, TimePoint finish_time) {
+                            next_report_times_[store_index] = finish_time + kReportInterval;
+                            if (!verdict || verdict->moved_files.empty()) return;
+                            if (verdict->is_slow) slow_stores_.record_move(store_index, finish_time);
+                            requeue_moved_files(verdict->moved_files, finish_time);
+                          });
   }
 }
 

@@ -31,7 +31,7 @@ constexpr std::size_t kMaxRememberedFileCount = 10'000;
 /// latency varies (journal/slow-stores.md).
 constexpr Duration kSharedStoreTarget = 600ms;
 constexpr Duration kAvoidableStoreTarget = 1s;
-constexpr Duration kSlowStoreCheckInterval = 500ms;
+constexpr Duration kSlowStoreCheckInterval = 250ms;
 
 /// A tenant's shorter files go first, as at their source, but no segment is overtaken for more than a minute.
 TimePoint compute_deadline(std::uint64_t file_size, TimePoint now) {
@@ -148,9 +148,10 @@ void StoreScheduler::update_slow_stores(TimePoint now) {
       }
     }
   }
-  slow_stores_.update_delays(delays);
+  slow_stores_.update_delays(delays, now);
   counters_.slow_stores = slow_stores_.get_slow_store_count();
-  slow_store_check_time_ = task_backlog_bytes_ > 0 ? now + kSlowStoreCheckInterval : OptionalTime();
+  slow_store_check_time_ =
+      task_backlog_bytes_ > 0 || slow_stores_.has_recent_move() ? now + kSlowStoreCheckInterval : OptionalTime();
 }
 
 void StoreScheduler::check_conservation() const {
@@ -169,6 +170,15 @@ OptionalTime StoreScheduler::get_wake_time() const {
   return wake_time;
 }
 
+OptionalTime StoreScheduler::find_store_choice_time(const FileKey& file, TimePoint now) const {
+  if (!has_store_choice() || find_content_store_index(file)) return std::nullopt;
+  for (const auto& [id, running] : running_jobs_) {
+    if (running.job->segment_class == SegmentClass::LargeFile && running.job->get_first_file() == file)
+      return now + std::clamp<Duration>(now - running.job->start_time, 2ms, 250ms);
+  }
+  return std::nullopt;
+}
+
 void StoreScheduler::start_segment_job(StoreQueue& queue, TimePoint now, WallTime wall_time) {
   auto job = std::make_shared<SegmentJob>(SegmentJob{queue.start_job(may_overlap_jobs(), now)});
   for (SegmentTask& task : std::exchange(job->tasks, {})) {
@@ -178,6 +188,8 @@ void StoreScheduler::start_segment_job(StoreQueue& queue, TimePoint now, WallTim
     } else if (StoreQueue& current_queue = find_or_add_queue(assembly->get_header()->key.file);
                &current_queue != &queue) {
       current_queue.add_task(std::move(task), now + 1ms);
+    } else if (const OptionalTime time = find_store_choice_time(assembly->get_header()->key.file, now)) {
+      queue.add_task(std::move(task), time);
     } else {
       job->streams.push_back({std::move(assembly), task.scratch_path});
       job->tasks.push_back(std::move(task));
@@ -279,6 +291,7 @@ void StoreScheduler::finish_segment_job(StoreQueue& queue, SegmentJob job, TimeP
     return;
   }
   stalls_.record_write(find_content_store_index(job.get_first_file()), now - job.start_time);
+  if (job.segment_class == SegmentClass::SingleSegment) small_file_stalls_.record_write({}, now - job.start_time);
   for (const auto& [byte_count, result] : job.probe_results)
     monitor_.record_probe(byte_count, result, job.start_time, now);
   for (std::size_t index = 0; index < job.results.size(); ++index) {

@@ -96,6 +96,8 @@ class StoreScheduler {
   /// Returns the queue for the segments of `file`, which can change once its content store is known.
   StoreQueue& find_or_add_queue(const FileKey& file);
   [[nodiscard]] bool may_overlap_jobs() const;
+  /// Returns when to try again if a running job is finding the content store of `file`, whose window must apply.
+  [[nodiscard]] OptionalTime find_store_choice_time(const FileKey& file, TimePoint now) const;
   void start_segment_job(StoreQueue& queue, TimePoint now, WallTime wall_time);
   /// Runs on a worker thread.
   void run_segment_job(SegmentJob& job, WallTime wall_time) const;
@@ -127,8 +129,10 @@ class StoreScheduler {
   StoreMonitor monitor_;
   WriteTimer write_timer_;
   SlowStoreDetector slow_stores_;
-  StallDetector stalls_;
-  std::set<std::size_t> reported_store_indices_;      ///< Of the running calls to report_stalled_store().
+  StallDetector stalls_{3s};  ///< Three times the latency at which a write window keeps a saturated store.
+  StallDetector small_file_stalls_{1s};
+  /// By content store index. TimePoint::max() while a call to report_stalled_store() runs.
+  std::map<std::size_t, TimePoint> next_report_times_;
   std::map<std::uint64_t, RunningJob> running_jobs_;  ///< By ID.
   std::uint64_t next_job_id_ = 0;
   OptionalTime slow_store_check_time_;  ///< nullopt while no segment waits.

@@ -23,7 +23,7 @@ struct SenderSettings {
   std::size_t generation_size = kMaxGenerationSymbols;
   SourceCodingFactory make_baseline_coding = nullptr;  ///< If set, it replaces SourceCoding.
   std::uint64_t express_file_bytes = 10'000'000;
-  std::uint64_t striped_file_bytes = 1'000'000'000;
+  std::uint64_t striped_file_bytes = 64'000'000;
   Duration poll_interval = 1ms;
   /// Limit on the file data that all flows together hold in memory, beyond two generations for each flow.
   std::size_t max_read_ahead_bytes = 32 << 20;

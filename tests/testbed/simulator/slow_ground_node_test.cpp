@@ -113,13 +113,19 @@ TEST(SlowGroundNodeTest, StationReportsANodeWithSlowSyncsUnderOnlyLargeFiles) {
 }
 
 TEST(SlowGroundNodeTest, BacklogOfAStoreThatIsSlowForAllNodesIsNotSentAgain) {
-  TestScenario scenario = make_slow_store_scenario(1500ms);
-  scenario.relay_buffer_bytes = 2 << 20;
-  SimulationSetup setup = make_setup(scenario);
-  for (HostSettings& host : setup.hosts) host.node.max_store_backlog_bytes = 32 << 20;
-  const RunRecord record = Simulation(scenario, std::move(setup)).finish_run();
-  ASSERT_TRUE(has_kept_promises(record));
-  EXPECT_EQ(list_statistics(record, 0).back().sender.repair_symbols, 0U);
+  for (std::uint64_t seed = 1; seed <= 8; ++seed) {
+    TestScenario scenario = make_slow_store_scenario(1500ms);
+    scenario.seed = seed;
+    // While one node creates the catalog, the others have no open store, which moves the streams of some seeds.
+    for (auto& transfer : scenario.transfers) transfer.start_s = 30;
+    scenario.duration_s += 30;
+    scenario.relay_buffer_bytes = 2 << 20;
+    SimulationSetup setup = make_setup(scenario);
+    for (HostSettings& host : setup.hosts) host.node.max_store_backlog_bytes = 32 << 20;
+    const RunRecord record = Simulation(scenario, std::move(setup)).finish_run();
+    ASSERT_TRUE(has_kept_promises(record));
+    EXPECT_EQ(list_statistics(record, 0).back().sender.repair_symbols, 0U) << seed;
+  }
 }
 
 TEST(SlowGroundNodeTest, SlowUplinkOfTheStationMovesNoStartedStreamAndIsNoFaultOfANode) {

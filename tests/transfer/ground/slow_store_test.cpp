@@ -249,9 +249,9 @@ TEST(SegmentQueueTest, DividesAStoreByWeightAndMixesTenantsInABatch) {
 TEST(SlowStoreDetectorTest, BlamesNoSingleStoreIfMostAreSlow) {
   SlowStoreDetector detector(/*store_count=*/3);
   std::vector<ComponentFault> faults;
-  detector.update_delays({{0, {11s, 11s}}, {1, {4s, 4s}}, {2, {0s, 10ms}}});
+  detector.update_delays({{0, {11s, 11s}}, {1, {4s, 4s}}, {2, {0s, 10ms}}}, {});
   detector.add_faults({"a", "b", "c"}, faults);
-  detector.update_delays({{0, {6s, 11s}}, {1, {0s, 10ms}}, {2, {0s, 10ms}}});
+  detector.update_delays({{0, {6s, 11s}}, {1, {0s, 10ms}}, {2, {0s, 10ms}}}, {});
   detector.add_faults({"a", "b", "c"}, faults);
   ASSERT_EQ(faults.size(), 2);
   EXPECT_EQ(faults[0].component, "slow storage");

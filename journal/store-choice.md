@@ -1,0 +1,1 @@
+# Choosing and leaving a store

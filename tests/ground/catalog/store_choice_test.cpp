@@ -1,0 +1,63 @@
+#include <gtest/gtest.h>
+
+#include "ground/catalog/stall_meter.hpp"
+#include "ground/catalog/store_selector.hpp"
+
+namespace crossflow {
+namespace {
+
+constexpr double kOtherBytesPerSecond = 140e6;
+
+/// Reports a store for `second_count` seconds, whose `upload_count` uploads share `bytes_per_second`.
+std::optional<StallMeter::Stall> measure_stall(int second_count, std::uint64_t upload_count,
+                                               std::uint64_t bytes_per_second,
+                                               double other_bytes_per_second = kOtherBytesPerSecond) {
+  StallMeter meter;
+  std::optional<StallMeter::Stall> stall;
+  for (int second = 0; second <= second_count; ++second) {
+    StallMeter::Progress progress;
+    for (std::uint64_t id = 0; id < upload_count; ++id) progress[id] = second * bytes_per_second / upload_count;
+    stall = meter.record_stall(/*key=*/0, progress, other_bytes_per_second, TimePoint() + second * 1s);
+  }
+  return stall;
+}
+
+TEST(StallMeterTest, BusyStoreIsNotSlowAlthoughEachOfItsUploadsIs) {
+  EXPECT_FALSE(measure_stall(10, /*upload_count=*/50, 150'000'000));
+  EXPECT_EQ(measure_stall(10, /*upload_count=*/50, 30'000'000).value().duration, 10s);
+}
+
+TEST(StallMeterTest, StoreIsNotSlowBesideEquallySlowOnes) {
+  EXPECT_FALSE(measure_stall(10, 1, 10'000'000, /*other_bytes_per_second=*/10e6));
+}
+
+TEST(StallMeterTest, UploadMovesOnlyIfItFinishesSoonerElsewhere) {
+  const StallMeter::Stall stall = measure_stall(30, 1, 30'000'000).value();
+  EXPECT_TRUE(stall.justifies_move(900'000'000, 3'000'000'000, 2s));
+  EXPECT_FALSE(stall.justifies_move(900'000'000, 300'000'000, 2s));
+  EXPECT_FALSE(stall.justifies_move(2'000'000'000, 30'000'000'000, 2s));  // It has not waited for 42 s yet.
+  EXPECT_TRUE(measure_stall(30, 1, 0).value().justifies_move(900'000'000, 0, 2s));
+}
+
+TEST(StoreSelectorTest, KeepsAboutHalfOfTheStoresIfMostSeemSlow) {
+  constexpr std::size_t kStoreCount = 32;
+  TimePoint now;
+  StoreSelector selector(kStoreCount, [&] { return now; }, /*seed=*/1);
+  StoreIndices slow_indices;
+  for (std::size_t index = 1; index < kStoreCount; ++index) slow_indices.insert(index);
+  selector.set_stalled_stores(slow_indices, 1s);
+  EXPECT_EQ(selector.list_candidates({}).size(), 15U);
+  EXPECT_EQ(selector.choose_store({}), 0U);
+
+  now += 1s;
+  for (std::size_t index = 0; index < kStoreCount; ++index) {
+    const Duration latency = index == 0 ? 10ms : 400ms + static_cast<int>(index) * 1ms;
+    std::ignore = selector.measure_write(index, 0, 0, [&] { return now += latency; });
+  }
+  const std::vector<std::size_t> candidates = selector.list_candidates({});
+  EXPECT_EQ(candidates.size(), 15U);
+  EXPECT_EQ(std::ranges::max(candidates), 14U);
+}
+
+}  // namespace
+}  // namespace crossflow
