@@ -60,6 +60,7 @@ Before [One ledger](one-ledger.md), the ledger consisted of files in the stores.
 ## The satellite
 
 - [The spool](spool.md)
+- [A policy for a full spool](full-spool.md)
 - [A spool that describes itself](self-describing-spool.md)
 - [Admission reserves what a file needs](five-years-untouched.md)
 - [Intake: fewer copies, and sending before the acceptance](streaming-intake.md)
