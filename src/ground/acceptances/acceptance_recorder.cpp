@@ -7,6 +7,10 @@ namespace {
 
 /// The pause after a transaction, which lets the next one collect the batches of many satellites.
 constexpr Duration kWriteInterval = 100ms;
+/// A slow catalog gets longer pauses, so that receipts keep three quarters of its time. The files that they acknowledge
+/// meanwhile need no entry.
+constexpr int kPauseFactor = 3;
+constexpr Duration kMaxWriteInterval = 1s;
 constexpr Duration kLedgerInterval = 1s;
 constexpr int kMaxTransactionEntryCount = 1000;
 constexpr std::size_t kMaxWaitingBatchCount = 8192;
@@ -62,9 +66,9 @@ void AcceptanceRecorder::write_batches(TimePoint now) {
     entry_count += 1 + received.batch.entries_size();
     routes.push_back(std::move(message.route));
   }
-  const auto confirm_batches = [this, batches, routes](const Result<std::vector<bool>>& are_recorded,
+  const auto confirm_batches = [this, batches, routes, now](const Result<std::vector<bool>>& are_recorded,
                                                        TimePoint end_time) {
-    write_time_ = end_time + kWriteInterval;
+    write_time_ = end_time + std::clamp<Duration>(kPauseFactor * (end_time - now), kWriteInterval, kMaxWriteInterval);
     for (std::size_t index = 0; are_recorded && index < routes.size(); ++index) {
       acceptances::Confirmation confirmation;
       confirmation.set_stream_id((*batches)[index].batch.stream_id());

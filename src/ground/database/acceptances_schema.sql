@@ -22,9 +22,9 @@ CREATE TABLE IF NOT EXISTS acceptances (
   backup_stamp BIGINT NOT NULL,
   PRIMARY KEY (tenant, file_id, satellite)
 ) /* WITHOUT ROWID */;
-CREATE INDEX IF NOT EXISTS open_acceptances_by_batch ON acceptances (satellite, stream_id, batch_number)
-  WHERE end_time = 0;
-CREATE INDEX IF NOT EXISTS open_acceptances_by_age ON acceptances (tenant, accept_time) WHERE end_time = 0;
+-- PostgreSQL plans on empty tables, and would then scan a second index with this condition instead of using this one.
+CREATE INDEX IF NOT EXISTS open_acceptances_by_batch ON acceptances (satellite, stream_id, batch_number, end_time)
+  WHERE end_time = 0;                   -- With the last column, SQLite counts the open files without the table.
 CREATE INDEX IF NOT EXISTS acceptances_by_product ON acceptances (tenant, product) WHERE product <> '';
 CREATE INDEX IF NOT EXISTS unannounced_acceptances ON acceptances (tenant, end_time, file_id) WHERE is_event_due = 1;
 CREATE INDEX IF NOT EXISTS unsaved_acceptances ON acceptances (tenant) WHERE backup_stamp <> revision;

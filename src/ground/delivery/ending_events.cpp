@@ -10,8 +10,9 @@ namespace crossflow {
 
 Result<> announce_ending(const CatalogReader& reader, DeliveryTable& table, const DeliveryTargets& targets,
                          const std::string& file_id) {
+  // The addition keeps a planner from scanning the index of all due events.
   static const std::string kQuery = fmt::format(
-      "SELECT {} FROM acceptances WHERE tenant = $1 AND file_id = $2 AND is_event_due = 1", kAcceptanceColumns);
+      "SELECT {} FROM acceptances WHERE tenant = $1 AND file_id = $2 AND is_event_due + 0 = 1", kAcceptanceColumns);
   const std::string& tenant = table.get_tenant();
   ASSIGN_OR_RETURN(const auto rows, reader.read_rows({kQuery, {tenant, file_id}}));
   for (const SqlRow& columns : rows) {

@@ -64,13 +64,15 @@ Result<AcceptanceList> list_acceptances(const CatalogReader& catalog, const Acce
   ASSIGN_OR_RETURN(
       const StatementResults results,
       catalog.run_read(
-          {{fmt::format("SELECT {} FROM acceptances WHERE {} ORDER BY satellite, accept_time, tenant, file_id LIMIT $1",
+          {{fmt::format("SELECT {} FROM acceptances WHERE {} ORDER BY satellite, stream_id, batch_number LIMIT $1",
                         kAcceptanceColumns, condition),
             parameters},
            {"SELECT COUNT(*) FROM acceptances WHERE " + condition, parameters},
            {"SELECT satellite, report_time, complete_time, unreported_count, progress FROM satellite_reports"}}));
   AcceptanceList list{.match_count = results[1].rows.at(0)[0].get_unsigned()};
   std::ranges::transform(results[0].rows, std::back_inserter(list.rows), parse_acceptance);
+  // The query has the order of an index, so that it ends at its limit.
+  std::ranges::sort(list.rows, {}, [](const AcceptanceRow& row) { return std::tie(row.satellite, row.accept_time, row.key); });
   for (const SqlRow& row : results[2].rows) {
     SatelliteReport& report = list.reports[row[0].get_text()];
     report = {parse_stored_time(row[1].get_integer()), parse_optional_time(row[2]), row[3].get_unsigned()};
