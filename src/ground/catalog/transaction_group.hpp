@@ -3,9 +3,9 @@
 
 #include <atomic>
 
+#include "base/core/group_commit.hpp"
 #include "ground/catalog/store_selector.hpp"
 #include "ground/database/database.hpp"
-#include "ground/store/group_commit.hpp"
 
 namespace crossflow {
 

@@ -1,9 +1,9 @@
 // One tenant's rows of the tables `deliveries` and `delivery_tenants`.
 #pragma once
 
+#include "base/core/group_commit.hpp"
 #include "ground/delivery/backlog.hpp"
 #include "ground/queries/release_source.hpp"
-#include "ground/store/group_commit.hpp"
 
 namespace crossflow {
 

@@ -37,9 +37,9 @@ Result<> SpoolIndex::reserve_space(std::uint64_t byte_count) {
   return {};
 }
 
-Result<std::uint64_t> SpoolIndex::append_records(std::span<const StoredRecord> records) {
+Result<> SpoolIndex::append_frames(const std::vector<Bytes>& frame_list) {
   Bytes frames;
-  for (const StoredRecord& stored : records) append_index_frame(stored, frames);
+  for (const Bytes& frame : frame_list) frames.insert(frames.end(), frame.begin(), frame.end());
   const std::lock_guard lock(mutex_);
   RETURN_IF_ERROR(open_file());
   Result<> result = file_->write_bytes(end_, frames);
@@ -52,28 +52,17 @@ Result<std::uint64_t> SpoolIndex::append_records(std::span<const StoredRecord> r
   RETURN_IF_ERROR(result);
   end_ += frames.size();
   allocated_bytes_ = std::max(allocated_bytes_, end_);
-  frame_count_ += records.size();
-  return ++append_count_;
+  frame_count_ += frame_list.size();
+  return {};
 }
 
 Result<> SpoolIndex::commit_records(std::span<const StoredRecord> records) {
-  ASSIGN_OR_RETURN(const std::uint64_t append_number, append_records(records));
-  const std::lock_guard sync_lock(sync_mutex_);
-  if (append_number <= failed_append_count_) return tl::make_unexpected(sync_error_);
-  if (append_number <= synced_append_count_) return {};
-  std::unique_lock lock(mutex_);
-  RETURN_IF_ERROR(open_file());
-  const std::uint64_t append_count = append_count_;
-  lock.unlock();
-  Result<> result = file_->sync_data();
-  lock.lock();
-  if (result) {
-    synced_append_count_ = append_count;
-  } else {
-    failed_append_count_ = append_count_;
-    sync_error_ = result.error();
-  }
-  return result;
+  std::vector<Bytes> frames;
+  for (const StoredRecord& stored : records) append_index_frame(stored, frames.emplace_back());
+  return group_commit_.commit_items(frames, [this](const std::vector<Bytes>& group_frames) {
+    const std::lock_guard sync_lock(sync_mutex_);
+    return append_frames(group_frames).and_then([this] { return file_->sync_data(); });
+  });
 }
 
 Result<> SpoolIndex::replace_records(std::uint64_t frame_count, const std::function<Bytes()>& encode_frames) {

@@ -4,6 +4,7 @@
 
 #include <mutex>
 
+#include "base/core/group_commit.hpp"
 #include "satellite/spool/spool_encoding.hpp"
 
 namespace crossflow {
@@ -18,7 +19,7 @@ class SpoolIndex {
   void load_records(ByteView contents, const std::function<void(StoredRecord)>& visit_record);
   /// Allocates blocks for at least `byte_count` more bytes, so that a full volume cannot refuse them.
   Result<> reserve_space(std::uint64_t byte_count);
-  /// Appends and syncs. Concurrent calls share a sync.
+  /// Appends and syncs. Concurrent calls share a write and a sync.
   Result<> commit_records(std::span<const StoredRecord> records);
   /// Atomically replaces the file by the `frame_count` frames that `encode_frames` returns.
   Result<> replace_records(std::uint64_t frame_count, const std::function<Bytes()>& encode_frames);
@@ -27,21 +28,17 @@ class SpoolIndex {
 
  private:
   Result<> open_file();
-  /// Returns the new append_count_.
-  Result<std::uint64_t> append_records(std::span<const StoredRecord> records);
+  Result<> append_frames(const std::vector<Bytes>& frame_list);
 
   FileSystem& file_system_;
   const std::string path_;
-  std::mutex sync_mutex_;  // Keeps file_ open during a sync, and guards the next three members.
-  std::uint64_t synced_append_count_ = 0;
-  std::uint64_t failed_append_count_ = 0;  ///< No later sync makes these appends durable.
-  Error sync_error_{ErrorCode::Io, ""};
-  mutable std::mutex mutex_;  // Guards the members below.
+  GroupCommit<Bytes> group_commit_;  // Of frames.
+  std::mutex sync_mutex_;            // Keeps file_ open from a write to its sync.
+  mutable std::mutex mutex_;         // Guards the members below.
   std::unique_ptr<File> file_;
   std::uint64_t end_ = 0;
   std::uint64_t allocated_bytes_ = 0;
   std::uint64_t frame_count_ = 0;
-  std::uint64_t append_count_ = 0;
 };
 
 }  // namespace crossflow

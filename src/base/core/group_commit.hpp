@@ -3,6 +3,7 @@
 
 #include <condition_variable>
 #include <memory>
+#include <mutex>
 #include <optional>
 #include <span>
 #include <vector>
