@@ -19,7 +19,7 @@ CASES = {
     "quic_four_connections": "compare_peers.py --cases quic_four_connections --scale 0.5",
     "relay_four_cores": "chain_rates.py --cases relay --file-bytes 500000000 --relay-cores 4",
     "relay_one_core": "chain_rates.py --cases relay --file-bytes 250000000 --relay-cores 1",
-    "ground_directory": "../store/store_targets.py --cases directory:16:1e9 --mtu 1500 --rate-mbps 64000",
+    "ground_directory": "../store/store_targets.py --cases directory:16:500e6 --mtu 1500 --rate-mbps 64000",
     "ground_s3": "../store/store_targets.py --cases s3:16:500e6 --mtu 1500 --rate-mbps 32000",
     # The rate of one ground node in the full-size run.
     "ground_s3_slow": "../store/store_targets.py --cases s3:16:50e6 --mtu 1500 --rate-mbps 550 --source-count 16",
@@ -53,7 +53,7 @@ def summarize_case(name: str, output: str) -> str:
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--cases", nargs="+", choices=CASES, default=list(CASES))
-    parser.add_argument("--ram-directory", default="/dev/shm", help="for large files; needs 48 GB")
+    parser.add_argument("--ram-directory", default="/dev/shm", help="for large files; needs 24 GB")
     options = parser.parse_args()
     has_failure = False
     for name in options.cases:
