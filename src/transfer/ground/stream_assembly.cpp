@@ -20,7 +20,9 @@ Result<std::size_t> StreamAssembly::add_batch(SymbolBatch batch, StreamOpener& o
   if (is_decoded()) return 0;
   const BlockKey block = batch.header.block;
   RETURN_IF_ERROR(check_generation(block.generation_index, block.generation_size));
-  Generation& generation = generations_.try_emplace(block.generation_index, block.generation_size).first->second;
+  // Most batches belong to the last generation or the next. A search from the root would miss the cache at each level.
+  const auto hint = generations_.empty() ? generations_.end() : std::prev(generations_.end());
+  Generation& generation = generations_.try_emplace(hint, block.generation_index, block.generation_size)->second;
   if (generation.get_size() != block.generation_size ||
       (block.repair_seed == 0 && (batch.header.row_mask & ~make_low_mask(block.generation_size)) != 0)) {
     return make_error(ErrorCode::Corrupt, "a batch has generation_size {} and row_mask {:#x} in a generation of {}",
