@@ -21,9 +21,6 @@ constexpr std::size_t kReceiveJobsPerSendJob = 3;
 /// With more, the node's thread runs jobs instead of adding them. That bounds the delay that the links do not model.
 constexpr std::size_t kMaxQueuedSends = 64;
 
-/// A lane is woken only for this many jobs, because its wake-up and its cold caches cost about as much as one.
-constexpr std::size_t kJobsPerWake = 4;
-
 /// Returns the object that was freed last, which is the most likely to be in the cache.
 template <typename Object>
 std::unique_ptr<Object> take_or_create(std::vector<std::unique_ptr<Object>>& free_objects) {
@@ -98,7 +95,7 @@ std::size_t LaneScheduler::receive_datagrams(const std::shared_ptr<const Receive
       // A socket does not say how much it holds. A step resembles the previous one, or continues as long as it has run.
       const auto [lower_bytes, upper_bytes] = std::minmax(expected_bytes, step_bytes_);
       const std::size_t job_count = step_bytes_ > 0 ? (upper_bytes - lower_bytes) / kReceiveCallBytes : 0;
-      threads_.request_threads(lock, job_count / kJobsPerWake, TimePoint::clock::now());
+      threads_.request_threads(lock, job_count, TimePoint::clock::now());
     }
   }
   return ignored_count;
@@ -192,7 +189,7 @@ void LaneScheduler::submit_open_job(Lock& lock) {
   sends_.push_back(std::exchange(open_send_, take_or_create(free_sends_)));
   ++open_ticket_;
   threads_.report_progress(lock);
-  threads_.request_threads(lock, sends_.size() / kJobsPerWake, TimePoint::clock::now());
+  threads_.request_threads(lock, sends_.size() - 1, TimePoint::clock::now());
 }
 
 void LaneScheduler::wait_for_packets(Ticket ticket) {

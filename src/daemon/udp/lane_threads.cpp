@@ -15,6 +15,8 @@ constexpr Duration kSpinTime = 20us;
 constexpr Duration kOverloadWork = 400us;
 /// A saturated link pauses for about a round trip, so this much is remembered.
 constexpr Duration kMaxExcessWork = 40ms;
+/// A thread is woken only for this many jobs. With 4, a load of about one core cost a fifth more.
+constexpr std::size_t kJobsPerThread = 12;
 /// Outlasts a wait for credit.
 constexpr Duration kHighLoadDuration = 100ms;
 /// The lock is held for well under a microsecond.
@@ -81,10 +83,11 @@ void LaneThreads::update_load(Lock& /*lock*/, TimePoint now) {
                             kMaxExcessWork);
 }
 
-void LaneThreads::request_threads(Lock& lock, std::size_t count, TimePoint now) {
+void LaneThreads::request_threads(Lock& lock, std::size_t job_count, TimePoint now) {
   update_load(lock, now);
   if (max_utilization_ > 0 && excess_work_ < kOverloadWork) return;
-  if (count > 0) high_load_end_ = now + kHighLoadDuration;
+  if (job_count > 0) high_load_end_ = now + kHighLoadDuration;
+  const std::size_t count = max_utilization_ > 0 ? job_count / kJobsPerThread : job_count;
   while (awake_count_ < std::min(count, max_thread_count_ - 1)) {
     if (awake_count_ < threads_.size()) {
       ++awake_count_;

@@ -48,8 +48,8 @@ class LaneThreads {
 
   /// The owner is busy during jobs and all its other work.
   void set_owner_busy(bool is_busy, TimePoint now);
-  /// Wakes or starts threads until `count` are awake, as far as the load and the limit allow. May release `lock`.
-  void request_threads(Lock& lock, std::size_t count, TimePoint now);
+  /// Wakes or starts threads for `job_count` waiting jobs, as far as the load and the limit allow. May release `lock`.
+  void request_threads(Lock& lock, std::size_t job_count, TimePoint now);
   /// True if the load has recently justified a requested thread, whether or not the limit allowed it.
   [[nodiscard]] bool has_high_load() const { return owner_time_ < high_load_end_; }
 

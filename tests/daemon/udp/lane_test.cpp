@@ -316,7 +316,7 @@ struct LoadedThreads {
       threads.set_owner_busy(true, now);
       threads.set_owner_busy(false, now + busy_time);
       LaneThreads::Lock lock = threads.acquire_lock();
-      threads.request_threads(lock, 3, now + busy_time);
+      threads.request_threads(lock, /*job_count=*/100, now + busy_time);
     }
   }
 
