@@ -76,6 +76,14 @@ That is one run on 10 cores that other jobs also used, with about 300 runnable p
 
 `AuthorityTrialTest` replaces the CA twice in virtual time, during crashes, restores, partitions and key rotations. It passed 300 seeds beyond the 12 of the test suite.
 
+| Planted defect | Seeds of 12 that fail |
+| --- | --- |
+| A handshake ignores the successors | 12 |
+| A retirement applies with a part of its list | 10 |
+| A revocation is signed again without a nonce | 3 |
+| A node does not ask again for the documents that it has refused | 3 |
+| A retirement keeps a forged setting, or forged stream keys | 0; a separate test now fails for each |
+
 ## What remains
 
 1. A staged CA cannot be withdrawn. Its own key could sign that.

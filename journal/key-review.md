@@ -38,6 +38,15 @@ Regions share one catalog and thus one ring; they were not tried again.
 **The installation key remains an exception to the short exposure.** A satellite in orbit keeps its `ca.crt`, and returns to that key after losing its state, until a neighbor gives it others.
 Refusing to send instead would leave files stuck behind receive-only or older stations.
 
+Behind nodes of 0.3.0, a satellite also kept that key for good, because only a rejection carried the rotating keys. Its queries now ask for them, so the key covers only what it sends before its first two-way contact.
+A node that strips that field can still prolong it. These would also bound the time of the theft, and were rejected by reasoning:
+
+| Option | Why not |
+| --- | --- |
+| The ground erases the key once all satellites have others | A satellite that then loses its state wastes every receive-only pass until it has an uplink. The private half is in a read-only key file and its backups |
+| One key for each month in `ca.crt`, from a hash ratchet | The same files hold the seed, a theft opens all later months, and a wrong clock selects an erased key |
+| A new key in a signed document | The satellite needs the key only when it has lost its documents |
+
 ## The author's test changes
 
 | Change | Verdict |

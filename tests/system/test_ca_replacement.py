@@ -12,6 +12,7 @@ from local_fleet import LAST_RELEASE_BINARY, TENANT, link_nodes, run_crossflow, 
 from test_keys import read_files
 from test_operations_problems import open_page, read_problems
 from test_rolling_upgrade import send_until_stopped
+from test_telemetry import read_stored_telemetry
 
 
 def start_fleet(fleet):
@@ -50,6 +51,7 @@ def test_loaded_fleet_follows_through_kills_lost_state_and_a_missed_replacement(
     run_keys(operator, "issue", "--role", "operator", "second")
     run_crossflow("policy", "set", TENANT, "--weight", "3", "--operator", "second", env=operator.environment)
     run_keys(operator, "revoke", "second")
+    wait_until(lambda: b"absent" in read_stored_telemetry(fleet))  # Its report must outlast the ground node's kill.
     absent.stop()
     command_id = operator.queue_command("logs", "absent")
     stop, delivered = threading.Event(), {}
