@@ -65,6 +65,16 @@ TEST_P(StreamCipherBackendTest, WrapsItsCounterAfter32Bits) {
   EXPECT_EQ(to_hex(bytes), "f3f80f2cf0cb2dd9c5984fcda908456cc537703b5ba70324a6793a7bf218d3ea");
 }
 
+TEST(StreamKeysTest, BackendsAgreeIfTheCounterWrapsInsideALongMessage) {
+  constexpr SivNonce kNonce{182, 215};  // The result of a search for such a tag.
+  Bytes expected(1 << 18);
+  Bytes bytes = expected;
+  const SivTag tag = encrypt_gcm_siv({}, kNonce, std::array{MutableByteView(expected)}, CipherBackend::Portable);
+  ASSERT_EQ(to_hex(ByteView(tag).first(4)), "bae4ffff");
+  EXPECT_EQ(encrypt_gcm_siv({}, kNonce, std::array{MutableByteView(bytes)}, CipherBackend::Fastest), tag);
+  EXPECT_TRUE(bytes == expected);
+}
+
 TEST(StreamKeysTest, BackendsAgreeForAnySizeAndAnyDivisionIntoPieces) {
   Random random(1);
   const auto divide_bytes = [&](MutableByteView bytes) {
