@@ -21,6 +21,8 @@ constexpr Duration kRemovalDelay = 1min;
 constexpr std::size_t kRequiredCopyCount = 2;
 
 constexpr char kHasKey[] = "tenant = $1 AND file_id = $2";
+/// The row may be the only record of its file in an archive, and a damaged object stays for its operator.
+constexpr char kCopyLoss[] = "UPDATE copies SET state = 'obsolete', due_time = NULL";
 
 Duration get_age_interval(const LedgerRecord& record, WallTime now) {
   const Duration age = record.release ? now - record.release->release_time : Duration();
@@ -327,7 +329,7 @@ void CopyRepair::update_rows(DueFile& file) const {
                   is_needed ? encode_stored_time(now_ + get_age_interval(file.proposal.record, now_)) : 0});
       file.updates.back().sql += " AND state IN ('stored', 'degraded')";
     } else if (!file.has_original && !has_intact_copy) {
-      update_row(copy, "DELETE FROM copies");  // The file is lost. A damaged object stays for its operator.
+      update_row(copy, kCopyLoss);
     } else if (!is_intact) {
       update_row(copy,
                  has_intact_copy ? "UPDATE copies SET state = 'obsolete'" : "UPDATE copies SET state = 'degraded'");
@@ -355,7 +357,7 @@ Result<> CopyRepair::open_source(DueFile& file, std::unique_ptr<File>& source, b
   for (const Copy& copy : file.copies) {
     if (copy.presence != Presence::Intact) continue;
     result = try_source(copy.store_index, get_copy_path({file.key, copy.attempt_id}),
-                        {fmt::format("DELETE FROM copies WHERE {} AND attempt_id = $3", kHasKey),
+                        {fmt::format("{} WHERE {} AND attempt_id = $3", kCopyLoss, kHasKey),
                          {file.key.tenant, file.key.file_id, copy.attempt_id}});
     if (result) break;
   }

@@ -59,7 +59,7 @@ Statement make_copy_check(const FileKey& key) {
 Result<std::vector<Proposal>> read_session_copies(Database& database, std::uint64_t session_id) {
   static const std::string kQuery = fmt::format(
       "SELECT {}, files.claim_number, copies.attempt_id, copies.state = 'removed' FROM copies CROSS JOIN {} WHERE {}"
-      " AND files.claim_number = copies.claim_number AND copies.session_id = $1 AND copies.state <> 'obsolete'"
+      " AND files.claim_number = copies.claim_number AND copies.session_id = $1 AND (copies.state <> 'obsolete' OR due_time IS NULL)"
       " ORDER BY files.file_number",
       kFileColumns, kFileTables, kIsSameFile);
   ASSIGN_OR_RETURN(const auto rows, database.read_rows({kQuery, {session_id}}));

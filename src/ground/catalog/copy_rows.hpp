@@ -4,7 +4,7 @@
 //   stored    Its file had two copies at the last check.
 //   degraded  It is journaled, but its file may have fewer copies.
 //   removed   Only the record remains, because the file is taken or cancelled.
-//   obsolete  Its object and the row are to be deleted.
+//   obsolete  Its object and the row are to be deleted. Without a due_time, it is the record of a lost file.
 #pragma once
 
 #include "ground/catalog/journal.hpp"

@@ -27,7 +27,7 @@ class StoreTrial {
       if (path.find(kStoreStateDirectory) != std::string::npos || std::ranges::count(path, '/') != 2) return;
       // A power loss can undo a rename, which is then repeated.
       std::string& publication = files_[path.substr(path.rfind('/') + 1)].publication;
-      if (!publication.empty() && (publication != path || taken_paths_.contains(path)))
+      if (!publication.empty() && (publication != path || ended_paths_.contains(path)))
         add_violation(Promise::IntactSingleRelease, path + " is a second publication");
       publication = path;
     });
@@ -48,7 +48,10 @@ class StoreTrial {
       const std::uint64_t event = random_.draw_below(5);
       if (event < 3) destroy_store(random_.draw_element(indices), /*loses_catalog=*/event == 0);
       if (event == 3) retire_store(random_.draw_element(indices));
-      if (event == 4) restore_catalog(std::move(catalog_backup_), std::nullopt);
+      if (event == 4) {
+        restore_catalog(std::move(catalog_backup_));
+        run_command([](CatalogGuard& guard) { return guard.adopt_stores(std::nullopt, /*may_create=*/false); });
+      }
       fault_probability_ = 0;
       if (list_active_stores().size() < 2) add_store();
       check_recovery();
@@ -66,6 +69,7 @@ class StoreTrial {
     std::optional<LedgerRecord> receipt;
     std::string publication;
     bool is_taken = false;
+    bool has_lost_store = false;
   };
 
   void add_violation(Promise promise, const std::string& message) {
@@ -217,7 +221,7 @@ class StoreTrial {
     FileHistory& file = files_[file_id];
     if (file.publication.empty() || observer_->has_path(file.publication) != true) return;
     remove_durably(file.publication);
-    taken_paths_.insert(file.publication);
+    ended_paths_.insert(file.publication);
     file.is_taken = true;
   }
 
@@ -251,23 +255,29 @@ class StoreTrial {
 
   void destroy_store(std::size_t index, bool loses_catalog) {
     remove_durably(directories_[index]);
+    for (auto& [file_id, file] : files_) {
+      if (!file.publication.starts_with(directories_[index] + "/")) continue;
+      file.has_lost_store = true;
+      ended_paths_.insert(file.publication);
+    }
     has_unreported_loss_ = true;
     for (std::uint64_t count = random_.draw_below(4); count > 0; --count) run_action();
     ++result_.counts[loses_catalog ? "stores_destroyed_with_catalog" : "stores_destroyed"];
-    if (loses_catalog) {
-      restore_catalog(random_.draw_event(0.5) ? SimulatedDisk(0) : std::move(catalog_backup_), index);
+    const bool is_replaced = random_.draw_event(0.4);  // By an empty volume.
+    if (loses_catalog) restore_catalog(random_.draw_event(0.5) ? SimulatedDisk(0) : std::move(catalog_backup_));
+    if (loses_catalog || is_replaced) {
+      const std::optional<std::size_t> lost_index = is_replaced ? std::nullopt : std::optional(index);
+      run_command([&](CatalogGuard& guard) { return guard.adopt_stores(std::nullopt, /*may_create=*/is_replaced, lost_index); });
     } else {
       run_command([&](CatalogGuard& guard) { return guard.retire_store(index, /*is_lost=*/true); });
     }
     has_unreported_loss_ = false;
   }
 
-  void restore_catalog(SimulatedDisk backup, std::optional<std::size_t> lost_index) {
+  void restore_catalog(SimulatedDisk backup) {
     disk_.lose_power();
     catalog_.restore_snapshot(std::move(backup));
     has_lost_transactions_ = true;
-    run_command(
-        [&](CatalogGuard& guard) { return guard.adopt_stores(std::nullopt, /*may_create=*/false, lost_index); });
   }
 
   /// Runs the background work of the nodes without faults, until the leases have expired and nothing is due.
@@ -318,8 +328,7 @@ class StoreTrial {
       if (!file.receipt || !file.receipt->release) continue;
       const std::size_t copy_count = count_copies(*file.receipt);
       // No node can learn that the tenant has taken a file just before the loss of its store.
-      const bool has_own_store = observer_->has_path(file.publication.substr(0, file.publication.find('/'))) == true;
-      if (file.is_taken && has_own_store && copy_count > 0 && !has_lost_transactions_)
+      if (file.is_taken && !file.has_lost_store && copy_count > 0 && !has_lost_transactions_)
         add_violation(Promise::Drain, file_id + " is taken, but its copy remains");
       if (file.is_taken) continue;
       if (copy_count < 2)
@@ -362,7 +371,7 @@ class StoreTrial {
   std::array<GroundProcess, kNodeCount> nodes_;
   std::vector<std::string> directories_;  // By store index.
   std::map<std::string, FileHistory> files_;
-  std::set<std::string> taken_paths_;
+  std::set<std::string> ended_paths_;  // Of the publications that are taken or destroyed.
   TimePoint clock_time_;
   int round_ = 0;
   int directory_count_ = 0;
