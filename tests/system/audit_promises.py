@@ -67,12 +67,13 @@ def main() -> int:
     parser.add_argument("--only-commands", action="store_true", help="check only commands and the release log")
     parser.add_argument("--only-catalog", choices=["sqlite", "postgres"], help="check only the faults of a catalog")
     parser.add_argument("--bucket", action="store_true", help="with --only-catalog, add a bucket and a delivery")
+    parser.add_argument("--two-copies", action="store_true", help="with --only-catalog, add a store and a second copy")
     arguments = parser.parse_args()
     seed, interval_s = arguments.seed, arguments.fault_interval
     if arguments.only_catalog:
         has_postgres = arguments.only_catalog == "postgres"
-        return 0 if audit_run(lambda fleet: record_catalog_run(fleet, seed, arguments.duration, has_postgres,
-                                                               arguments.bucket)) else 1
+        return 0 if audit_run(lambda fleet: record_catalog_run(
+            fleet, seed, arguments.duration, has_postgres, arguments.bucket, copy_count=1 + arguments.two_copies)) else 1
     has_passed = True
     if not arguments.only_shares and not arguments.only_commands:
         has_passed &= audit_run(lambda fleet: record_fault_run(fleet, seed, arguments.duration, interval_s))

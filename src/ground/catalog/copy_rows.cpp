@@ -11,6 +11,23 @@ namespace {
 constexpr char kIsSameFile[] =
     "files.tenant = copies.tenant AND files.file_id = copies.file_id AND files.outcome <> 'lost'";
 
+/// Returns the session's archive or its mirror, or else its entries. The result is empty if their store has failed.
+Result<SealedJournal> find_journal(const StoreTable& locations, const CatalogState& state,
+                                   const BatchResults& store_results, const SessionName& session,
+                                   std::size_t store_index) {
+  const auto is_working = [&](std::size_t index) {
+    return state.stores.at(index).is_in_service() && store_results[index];
+  };
+  for (std::size_t offset = 0; offset < state.stores.size(); ++offset) {
+    const std::size_t index = (store_index + offset) % state.stores.size();
+    if (!is_working(index)) continue;
+    auto archive = read_archive(*locations[index].store, session);
+    if (archive && *archive) return std::move(**archive);
+    if (!archive && archive.error().code != ErrorCode::Corrupt) return tl::make_unexpected(archive.error());
+  }
+  return is_working(store_index) ? read_journal(*locations[store_index].store, session) : SealedJournal();
+}
+
 }  // namespace
 
 Statement make_copy_insertion(const Proposal& copy, std::size_t store_index, std::uint64_t session_id,
@@ -59,7 +76,8 @@ Statement make_copy_check(const FileKey& key) {
 Result<std::vector<Proposal>> read_session_copies(Database& database, std::uint64_t session_id) {
   static const std::string kQuery = fmt::format(
       "SELECT {}, files.claim_number, copies.attempt_id, copies.state = 'removed' FROM copies CROSS JOIN {} WHERE {}"
-      " AND files.claim_number = copies.claim_number AND copies.session_id = $1 AND (copies.state <> 'obsolete' OR due_time IS NULL)"
+      " AND files.claim_number = copies.claim_number AND copies.session_id = $1 AND (copies.state <> 'obsolete' OR "
+      "due_time IS NULL)"
       " ORDER BY files.file_number",
       kFileColumns, kFileTables, kIsSameFile);
   ASSIGN_OR_RETURN(const auto rows, database.read_rows({kQuery, {session_id}}));
@@ -93,13 +111,8 @@ Result<> import_orphaned_copies(Database& database, const StoreTable& locations,
                                                    " ORDER BY session_id",
                                                    kIsOrphan)}));
   for (const SqlRow& row : sessions) {
-    const StoreRow& store_row = state.stores.at(row[3].get_unsigned());
-    if (!store_row.is_in_service() || !store_results[store_row.identity.index]) continue;
-    BlobStore& store = *locations[store_row.identity.index].store;
-    const SessionName session = parse_session_name(row);
-    const auto archive = read_archive(store, session);
-    if (!archive && archive.error().code != ErrorCode::Corrupt) return tl::make_unexpected(archive.error());
-    ASSIGN_OR_RETURN(const SealedJournal journal, archive && *archive ? **archive : read_journal(store, session));
+    ASSIGN_OR_RETURN(const SealedJournal journal,
+                     find_journal(locations, state, store_results, parse_session_name(row), row[3].get_unsigned()));
     ASSIGN_OR_RETURN(
         const auto orphans,
         database.read_rows(

@@ -267,7 +267,9 @@ class StoreTrial {
     if (loses_catalog) restore_catalog(random_.draw_event(0.5) ? SimulatedDisk(0) : std::move(catalog_backup_));
     if (loses_catalog || is_replaced) {
       const std::optional<std::size_t> lost_index = is_replaced ? std::nullopt : std::optional(index);
-      run_command([&](CatalogGuard& guard) { return guard.adopt_stores(std::nullopt, /*may_create=*/is_replaced, lost_index); });
+      run_command([&](CatalogGuard& guard) {
+        return guard.adopt_stores(std::nullopt, /*may_create=*/is_replaced, lost_index);
+      });
     } else {
       run_command([&](CatalogGuard& guard) { return guard.retire_store(index, /*is_lost=*/true); });
     }
@@ -283,12 +285,19 @@ class StoreTrial {
   /// Runs the background work of the nodes without faults, until the leases have expired and nothing is due.
   void run_maintenance() {
     const double probability = std::exchange(fault_probability_, 0);
-    for (int pass = 0; pass < 3; ++pass) {
+    // Each node's first write into a replaced store can fail, because it remembers the store's directories.
+    for (std::size_t pass = 0, failure_count = 0; pass < 3 + std::min(failure_count, kNodeCount); ++pass) {
       clock_time_ += 8 * 24h;
       GroundProcess& node = *acquire_node();
       std::ignore = check_stores(node);
       std::ignore = node.store->collect_staging(get_time());
-      for (int count = 0; count < 4 && node.store->repair_copies(get_time()).value_or(CopyReport()).has_more;) ++count;
+      for (int count = 0; count < 4; ++count) {
+        const Result<CopyReport> report = node.store->repair_copies(get_time());
+        const std::optional<Error> error = report ? report->error : report.error();
+        failure_count += error ? 1 : 0;
+        if (error) result_.log += fmt::format("stores, round {}: a repair fails: {}\n", round_, error->message);
+        if (!report || !report->has_more) break;
+      }
     }
     fault_probability_ = probability;
   }

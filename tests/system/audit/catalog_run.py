@@ -31,12 +31,13 @@ BUCKET_FAULTS = ("restart_bucket",)
 
 
 class CatalogSite:
-    """Two satellites, three ground nodes and two stores.
+    """Two satellites, three ground nodes and their stores.
 
     Without a bucket, the tenant takes each release at once. With one, `releases deliver` copies them to an inbox.
     """
 
-    def __init__(self, fleet: LocalFleet, seed: int, has_postgres: bool, has_bucket: bool, cleanup: ExitStack) -> None:
+    def __init__(self, fleet: LocalFleet, seed: int, has_postgres: bool, has_bucket: bool, cleanup: ExitStack,
+                 store_count: int = 2) -> None:
         self.fleet = fleet
         self.random = random.Random(seed)
         self.history: History = []
@@ -46,7 +47,7 @@ class CatalogSite:
             self.servers.append(cleanup.enter_context(PostgresServer()))
             self.servers.append(cleanup.enter_context(PostgresServer(self.servers[0])))
             self.catalog = f"postgresql://crossflow@{','.join(server.address for server in self.servers)}/postgres"
-        self.directories = [fleet.directory / f"store-{index}" for index in range(1 if has_bucket else 2)]
+        self.directories = [fleet.directory / f"store-{index}" for index in range(store_count - has_bucket)]
         self.inbox = fleet.directory / "inbox"
         for directory in *self.directories, self.inbox:
             directory.mkdir()
@@ -300,11 +301,13 @@ def copy_database(source: str | Path, target: str | Path) -> None:
 
 
 def record_catalog_run(fleet: LocalFleet, seed: int, duration_s: float, has_postgres: bool, has_bucket: bool,
-                       fault_names: Sequence[str] = ()) -> History:
+                       fault_names: Sequence[str] = (), copy_count: int = 1) -> History:
     """Injects `fault_names`, or all faults that apply, in rounds of random order."""
     with ExitStack() as cleanup:
-        site = CatalogSite(fleet, seed, has_postgres, has_bucket, cleanup)
+        site = CatalogSite(fleet, seed, has_postgres, has_bucket, cleanup, store_count=copy_count + 1)
         fleet.start_nodes()
+        if copy_count > 1:
+            wait_until(lambda: site.grounds[0].send_request("POST", "/v1/stores/copies?count=2").status == 200)
         loops = [make_loop(site.submit_file, 0.02)] * 3 + [make_loop(site.follow_listing, 0.3)]
         with run_loops(loops + [make_loop(client.poll_events, 0.05) for client in site.clients]):
             site.wait_for_receipts()
