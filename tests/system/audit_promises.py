@@ -73,7 +73,7 @@ def main() -> int:
     if arguments.only_catalog:
         has_postgres = arguments.only_catalog == "postgres"
         return 0 if audit_run(lambda fleet: record_catalog_run(
-            fleet, seed, arguments.duration, has_postgres, arguments.bucket, copy_count=1 + arguments.two_copies)) else 1
+            fleet, seed, arguments.duration, has_postgres, arguments.bucket, (), 1 + arguments.two_copies)) else 1
     has_passed = True
     if not arguments.only_shares and not arguments.only_commands:
         has_passed &= audit_run(lambda fleet: record_fault_run(fleet, seed, arguments.duration, interval_s))
