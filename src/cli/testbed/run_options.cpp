@@ -26,9 +26,11 @@ CLI::Option* add_milliseconds_option(CLI::App& command, const std::string& name,
 
 }  // namespace
 
-void add_routing_option(CLI::App& command, RoutingMode& routing) {
-  add_mode_option(command, "--routing", routing, parse_routing_mode,
+void add_mesh_options(CLI::App& command, ProtocolOptions& protocol) {
+  add_mode_option(command, "--routing", protocol.routing, parse_routing_mode,
                   "bargaining (default), or the baseline shortest-path, ecmp or backpressure");
+  add_milliseconds_option(command, "--poll-interval-ms", protocol.poll_interval, "Time between a busy node's polls")
+      ->check(CLI::Range(0.1, 100.0));
 }
 
 void add_run_options(CLI::App& command, RunOptions& options) {
@@ -39,7 +41,7 @@ void add_run_options(CLI::App& command, RunOptions& options) {
   command.add_option("--duration", options.overrides.duration_s, "Seconds; replaces the scenario's duration_s");
   command.add_option("--drain", options.overrides.drain_s, "Seconds; replaces the scenario's drain_s");
   command.add_option("--seed", options.overrides.seed, "Replaces the scenario's seed")->check(CLI::NonNegativeNumber);
-  add_routing_option(command, protocol.routing);
+  add_mesh_options(command, protocol);
   add_mode_option(command, "--coding", protocol.coding, parse_coding_mode,
                   "recode (default), or the baseline end-to-end or none");
   command.add_option("--path-count", protocol.path_count, "Disjoint paths for express data; 1 sends no redundancy")
@@ -48,8 +50,6 @@ void add_run_options(CLI::App& command, RunOptions& options) {
       ->check(CLI::Range(std::size_t{1}, std::size_t{kMaxGenerationSymbols}));
   add_milliseconds_option(command, "--round-period-ms", protocol.round_period, "Time between bargaining rounds")
       ->check(CLI::Range(10.0, 60'000.0));
-  add_milliseconds_option(command, "--poll-interval-ms", protocol.poll_interval, "Time between a busy node's polls")
-      ->check(CLI::Range(0.1, 100.0));
   command.add_flag("-q,--quiet", options.is_quiet, "Print no progress");
 }
 

@@ -8,7 +8,7 @@ namespace crossflow {
 
 /// Adds SCENARIO, --output, --scale, --routing, --coding and the tuning options. `options` must outlive the parse.
 void add_run_options(CLI::App& command, RunOptions& options);
-/// Adds only --routing.
-void add_routing_option(CLI::App& command, RoutingMode& routing);
+/// Adds only --routing and --poll-interval-ms.
+void add_mesh_options(CLI::App& command, ProtocolOptions& protocol);
 
 }  // namespace crossflow

@@ -51,7 +51,7 @@ void add_fleets_command(CLI::App& app, int& exit_code) {
   const auto options = std::make_shared<FleetsOptions>();
   CLI::App* command = app.add_subcommand("simulate-fleets", "Check fairness, efficiency and latency on random fleets");
   add_trials_options(*command, options->trials, "Print each fleet, its scores over time and its worst window");
-  add_routing_option(*command, options->trial.protocol.routing);
+  add_mesh_options(*command, options->trial.protocol);
   command->add_option("--max-satellites", options->max_satellite_count, "Skip the seeds of larger fleets")
       ->check(CLI::PositiveNumber);
   command->add_option_function<std::string>(

@@ -20,7 +20,7 @@ constexpr std::int64_t kWeakRankCost = 2 * kHopCost;
 /// Parts of a tenant's floor rate. They precede every tier of any target.
 constexpr std::array kFloorTierFractions = {0.15, 0.2, 0.25, 0.2, 0.1, 0.1};
 constexpr std::int64_t kTierCount = std::ssize(kFloorTierFractions) + std::ssize(kTierFractions) + 1;
-/// The highest part of a share that no account can take. After headers, it is 0.86.
+/// The highest part of a share that no account can take from a tenant without a shortfall. After headers, it is 0.86.
 constexpr double kMaxFloorFraction = 0.9;
 /// A crosslink with fades should carry only this part of a downlink's capacity. Several paths then supply each
 /// downlink.
@@ -184,9 +184,9 @@ class RoundSolver {
     }
     for (const auto& [key, usage] : solution.min_rate_usage)
       output_.usage[{tenants_[key.first].key, key.second}] = usage;
-    compute_floor_rates(solution.flow_rates, capacity);
     compute_owed_rates(std::move(problem));
     open_accounts(tenants_, capacity, input_);
+    compute_floor_rates(solution.flow_rates, capacity);
   }
 
   /// Credits arise in the whole fleet, so the flows behind one minimum cut repay only in proportion to its part of
@@ -196,8 +196,10 @@ class RoundSolver {
       const double cut_fraction = std::min(1.0, cut_loads_[levels_[flow.satellite]].rate / capacity);
       tenants_[flow.tenant].floor_rate += kMaxFloorFraction * (1 - cut_fraction) * flow_shares[index++];
     }
-    for (TenantRound& tenant : tenants_)
+    for (TenantRound& tenant : tenants_) {
+      if (input_.has_strict_order) tenant.floor_rate = std::max(tenant.floor_rate, compute_shortfall_floor(tenant));
       tenant.floor_rate *= 1 - std::min(1.0, tenant.express_bytes / std::max(1.0, tenant.share * period_));
+    }
   }
 
   /// Promise 4 counts a byte as demand until a station has it, and not only until it is granted.

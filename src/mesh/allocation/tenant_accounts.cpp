@@ -23,6 +23,10 @@ constexpr double kExpressShareRatio = 0.2;
 constexpr double kMinExpressRepaymentRatio = 0.85;
 /// Bounds the time for which a burst in many domains, or a wrong report, prevents a tenant's starts.
 constexpr double kMaxStartDebtSeconds = 10 * kWindowSeconds;
+/// Only grants below this part of the share add to a shortfall. Otherwise the noise would give every tenant a floor.
+constexpr double kShortfallRatio = 0.97;
+/// A tenant with a shortfall of this time at its share repays nothing (journal/shortfall-floor.md).
+constexpr double kMaxShortfallSeconds = 2;
 
 /// Returns the rate to which the limits of the account refer. A credit outlasts the pause between two backlogs.
 BytesPerSecond get_account_rate(const TenantRound& tenant) {
@@ -56,6 +60,21 @@ void update_start_debt(TenantRound& tenant, double period) {
   tenant.account.start_debt_seconds = static_cast<float>(std::clamp(debt, 0.0, kMaxStartDebtSeconds));
 }
 
+/// A grant for a link that had already failed was never part of the share, so the others must not repay it.
+double get_unused_bytes(const TenantRound& tenant, double period) {
+  return std::min(tenant.unused_bytes, tenant.share * period);
+}
+
+float compute_shortfall_bytes(const TenantRound& tenant, double period) {
+  // The queues that replace its grants hold its own express burst.
+  if (!may_send_express(tenant.account)) return 0;
+  const double sent_bytes = tenant.granted_rate * period + tenant.express_bytes - get_unused_bytes(tenant, period);
+  const double shortfall = tenant.account.shortfall_bytes / (1 + period / (kWindowSeconds / 2)) +
+                           kShortfallRatio * tenant.share * period - sent_bytes;
+  return static_cast<float>(
+      std::clamp(shortfall, 0.0, kMaxCreditSeconds * std::max<double>(tenant.share, tenant.account.recent_share)));
+}
+
 /// A debt lowers the rate that the tenant could get, which exceeds `share` at the end of a backlog. It never stops it.
 BytesPerSecond compute_target_rate(const TenantRound& tenant, double period) {
   const BytesPerSecond correction = (tenant.account.credit_bytes / kRepaymentRounds - tenant.express_bytes) / period;
@@ -83,9 +102,8 @@ void open_accounts(std::span<TenantRound> tenants, BytesPerSecond capacity, cons
     update_start_debt(tenant, period);
     // Without the advance, the delay of a backlog would be credited only after its last grant.
     tenant.advance_bytes = start_delay * tenant.owed_rate;
-    // A grant for a link that had already failed was never part of the share, so the others must not repay it.
-    const double unused_bytes = std::min(tenant.unused_bytes, tenant.share * period);
-    double credit = tenant.account.credit_bytes / (1 + period / kWindowSeconds) + unused_bytes + tenant.advance_bytes;
+    double credit = tenant.account.credit_bytes / (1 + period / kWindowSeconds) + get_unused_bytes(tenant, period) +
+                    tenant.advance_bytes;
     const BytesPerSecond share = get_account_rate(tenant);
     if (tenant.share > 0 || tenant.unreachable_bytes == 0)
       credit = std::clamp(credit, -kMaxDebtSeconds * share, kMaxCreditSeconds * share);
@@ -115,10 +133,15 @@ std::optional<TenantAccount> close_account(const TenantRound& tenant, Duration p
   TenantAccount account = tenant.account;
   account.credit_bytes = static_cast<float>(account.credit_bytes - tenant.advance_bytes - tenant.express_bytes +
                                             (tenant.owed_rate - tenant.granted_rate) * to_seconds(period));
+  account.shortfall_bytes = compute_shortfall_bytes(tenant, to_seconds(period));
   constexpr float kNegligibleBytes = 1000;
   const bool is_settled = !account.is_backlogged && account.express_debt_seconds + account.start_debt_seconds == 0 &&
                           std::abs(account.credit_bytes) + account.recent_share < kNegligibleBytes;
   return is_settled ? std::nullopt : std::optional(account);
+}
+
+BytesPerSecond compute_shortfall_floor(const TenantRound& tenant) {
+  return std::min(tenant.share, tenant.account.shortfall_bytes / kMaxShortfallSeconds);
 }
 
 Duration compute_deadline_advance(const TenantAccount& account) {

@@ -31,6 +31,8 @@ struct TenantRound {
 void open_accounts(std::span<TenantRound> tenants, BytesPerSecond capacity, const RoundInput& input);
 /// Books the granted rate. Returns nullopt if there is nothing to carry over.
 std::optional<TenantAccount> close_account(const TenantRound& tenant, Duration period);
+/// Returns the part of its share that a tenant keeps because of its shortfall, whatever the others are owed.
+[[nodiscard]] BytesPerSecond compute_shortfall_floor(const TenantRound& tenant);
 /// A tenant that already fills its own links can be repaid only by a shorter time in the queues.
 [[nodiscard]] Duration compute_deadline_advance(const TenantAccount& account);
 [[nodiscard]] bool may_send_express(const TenantAccount& account);

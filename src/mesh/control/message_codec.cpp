@@ -22,7 +22,8 @@ bool is_valid_satellite(const control::Satellite& satellite) {
 
 bool is_valid_account(const control::Account& account) {
   return is_bounded(std::abs(account.credit_bytes())) && is_bounded(account.recent_share()) &&
-         is_bounded(account.express_debt_seconds()) && is_bounded(account.start_debt_seconds());
+         is_bounded(account.express_debt_seconds()) && is_bounded(account.start_debt_seconds()) &&
+         is_bounded(account.shortfall_bytes());
 }
 
 bool is_valid_distribution(const control::Distribution& distribution) {

@@ -10,7 +10,7 @@ namespace {
 
 /// A link that is unusable for less than this stays in routes and reports.
 constexpr Duration kFadeTimeout = 100ms;
-/// A link counts as one with fades for this long after an outage.
+/// A link counts as one with fades while two outages have ended within this time. One may have been a failure.
 constexpr Duration kFadeHistoryDuration = 60s;
 /// About twice the noise of a capacity estimate.
 constexpr double kCapacityTolerance = 0.04;
@@ -65,7 +65,7 @@ void NeighborTable::poll(ControlInputs& inputs, bool reaches_store, TimePoint no
         .has_backhaul_ratio = session.backhaul_ratio.has_value(),
         .is_active = session.capacity * ratio > 0 && (is_station || (session.member && session.peer_capacity > 0)),
         .has_no_store = has_no_store,
-        .has_fades = now < session.recovery_time + kFadeHistoryDuration,
+        .has_fades = now < session.recovery_times[0] + kFadeHistoryDuration,
         .capacity = session.capacity * ratio,
         .peer_capacity = session.peer_capacity,
         .delay = link->round_trip / 2,
@@ -78,7 +78,8 @@ void NeighborTable::poll(ControlInputs& inputs, bool reaches_store, TimePoint no
 
 void NeighborTable::update_capacity(Session& session, const NeighborLink& link, TimePoint now) {
   if (link.is_usable) {
-    if (std::exchange(session.has_been_usable, true) && session.fade_deadline) session.recovery_time = now;
+    if (std::exchange(session.has_been_usable, true) && session.fade_deadline)
+      session.recovery_times = {session.recovery_times[1], now};
     session.fade_deadline.reset();
     const BytesPerSecond capacity = link.capacity.to_bytes_per_second();
     const bool is_error_lasting = now >= session.capacity_match_time + kMaxCapacityErrorDuration;

@@ -60,7 +60,7 @@ class NeighborTable {
     TimePoint capacity_match_time;  ///< When `capacity` was last within kLastingCapacityTolerance of the estimate.
     OptionalTime fade_deadline;
     bool has_been_usable = false;
-    TimePoint recovery_time = TimePoint::min();  ///< The end of the last outage.
+    std::array<TimePoint, 2> recovery_times{TimePoint::min(), TimePoint::min()};  ///< Of the last two outages.
     std::optional<BytesPerSecond> sent_capacity;
     BackhaulUser backhaul_user;  ///< On a station.
     std::optional<double> sent_backhaul_ratio;

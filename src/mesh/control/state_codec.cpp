@@ -163,12 +163,13 @@ control::Account encode_account(TenantKey tenant, const TenantAccount& account) 
   encoded.set_express_debt_seconds(account.express_debt_seconds);
   encoded.set_is_backlogged(account.is_backlogged);
   encoded.set_start_debt_seconds(account.start_debt_seconds);
+  encoded.set_shortfall_bytes(account.shortfall_bytes);
   return encoded;
 }
 
 TenantAccount decode_account(const control::Account& account) {
-  return {account.credit_bytes(), account.recent_share(), account.express_debt_seconds(), account.is_backlogged(),
-          account.start_debt_seconds()};
+  return {account.credit_bytes(),  account.recent_share(),       account.express_debt_seconds(),
+          account.is_backlogged(), account.start_debt_seconds(), account.shortfall_bytes()};
 }
 
 control::UsageTable encode_usage(const UsageMap& usage) {

@@ -241,7 +241,8 @@ void LinkSession::update_estimates(const Feedback& feedback, TimePoint arrival, 
   // The packets in flight were sent faster than the link has turned out to be, which explains their loss.
   if (capacity_.get_link_rate() < previous_link_rate / 2) outage_packet_number_ = sealer_.get_last_number();
   update_congestion(sample, previous, feedback.delay_microseconds * 1us, now);
-  counters_.lost_packets += capacity_.get_lost_packet_count() - previous_lost_count;
+  const std::uint64_t lost_count = capacity_.get_lost_packet_count() - previous_lost_count;
+  counters_.lost_packets += lost_count;
   if (carries_data_) path_mtu_.add_feedback(feedback);
   apply_estimates();
 
@@ -253,7 +254,8 @@ void LinkSession::update_estimates(const Feedback& feedback, TimePoint arrival, 
   liveness_.set_timing(std::min(delay_.get_smoothed_round_trip() * 5 / 4, kMaxRoundTripTimeout) + peer_delay +
                            2 * settings_.poll_interval,
                        pacer_.get_link_time(settings_.symbol_format.get_datagram_bytes()));
-  liveness_.record_progress(packet.number, arrival, now);
+  liveness_.record_progress(packet.number, /*is_mostly_lost=*/2 * lost_count > packet.number - previous.number, arrival,
+                            now);
   planned_end_.record_delivery(packet.send_time);
 
   round_time_ = delay_.get_min_round_trip() + pacer_.get_queue_target() + settings_.poll_interval +

@@ -72,8 +72,11 @@ void LivenessMonitor::record_fade(Duration duration, TimePoint now) {
   fade_history_end_ = now + kFadeHistoryDuration;
 }
 
-void LivenessMonitor::record_progress(std::uint64_t highest_number, TimePoint arrival, TimePoint now) {
-  if (can_fade_ && is_overdue()) record_fade(arrival - *waiting_since_, now);
+void LivenessMonitor::record_progress(std::uint64_t highest_number, bool is_mostly_lost, TimePoint arrival,
+                                      TimePoint now) {
+  // Sending through an outage of both directions gains nothing, so it is no reason to wait longer in the next one.
+  if (can_fade_ && is_overdue() && (!is_mostly_lost || feedback_time_ > *waiting_since_ + 2 * feedback_timeout_))
+    record_fade(arrival - *waiting_since_, now);
   has_progress_ = true;
   stage_ = Stage::Answering;
   probe_count_ = 0;

@@ -11,7 +11,7 @@ namespace crossflow {
 /// ends. Each verdict needs unanswered probes as well as time, so a node that was itself paused asks before it judges.
 ///
 /// An outage passes through four stages, each of which implies the earlier ones: overdue, silent, stalled and failed.
-/// A link that has recovered from recent outages stays in the first for as long as another fade explains it, or
+/// A link that has recovered from recent fades stays in the first for as long as another fade explains it, or
 /// in the second while the fade is known to be one of its own direction (journal/long-fades.md).
 class LivenessMonitor {
  public:
@@ -35,8 +35,9 @@ class LivenessMonitor {
   void record_probe(std::uint64_t number, TimePoint departure, TimePoint now);
   /// Records any feedback. If that reports nothing new, the fade is one of the sending direction.
   void record_feedback(TimePoint arrival) { feedback_time_ = arrival; }
-  /// Records feedback that reports `highest_number` for the first time.
-  void record_progress(std::uint64_t highest_number, TimePoint arrival, TimePoint now);
+  /// Records feedback that reports `highest_number` for the first time. `is_mostly_lost` refers to the packets since
+  /// the previous one.
+  void record_progress(std::uint64_t highest_number, bool is_mostly_lost, TimePoint arrival, TimePoint now);
   /// Makes a probe due at `time` at the latest, unless an answer is already awaited or progress is recorded first.
   void request_probe(TimePoint time);
   /// Like request_probe(), at a short interval after the last progress. Repeated calls cause a bounded probe rate.

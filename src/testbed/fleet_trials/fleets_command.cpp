@@ -89,10 +89,12 @@ std::vector<std::uint64_t> select_seeds(const FleetsOptions& options) {
 Result<bool> run_fleet_trials(const FleetsOptions& options) {
   const std::vector<std::uint64_t> seeds = select_seeds(options);
   if (seeds.empty()) return make_error(ErrorCode::InvalidArgument, "--max-satellites excludes every seed");
-  const RoutingMode routing = options.trial.protocol.routing;
-  const std::string command = routing == ProtocolOptions().routing
-                                  ? "simulate-fleets"
-                                  : fmt::format("simulate-fleets --routing {}", to_string(routing));
+  const ProtocolOptions& protocol = options.trial.protocol;
+  std::string command = "simulate-fleets";
+  if (protocol.routing != ProtocolOptions().routing)
+    command += fmt::format(" --routing {}", to_string(protocol.routing));
+  if (protocol.poll_interval)
+    command += fmt::format(" --poll-interval-ms {:g}", 1000 * to_seconds(*protocol.poll_interval));
   std::mutex mutex;
   FleetTotals totals;
   Result<> status;

@@ -173,6 +173,24 @@ TEST_F(RoundSolverTest, ACreditTakesLittleOfANarrowCutButOvertakesQueues) {
   EXPECT_EQ(output.satellites[2].grants.at(0).deadline_advance, kMaxDeadlineAdvance);
 }
 
+TEST_F(RoundSolverTest, ATenantStopsRepayingACreditThatNeverEnds) {
+  add_flow(1, 7);
+  add_flow(2, 8);
+  const auto measure_minute = [&] {
+    input.accounts.clear();
+    double ratio_sum = 0;
+    for (int round = 0; round < 300; ++round) {
+      input.accounts[8].credit_bytes = 5 * kDownlinkRate;
+      run_round();
+      ratio_sum += get_granted_ratio(1);
+    }
+    return ratio_sum / 300 / 0.5;
+  };
+  EXPECT_GT(measure_minute(), 0.88);
+  input.has_strict_order = false;  // A coordinator of version 0.3.0 has no such floor, and all must solve alike.
+  EXPECT_LT(measure_minute(), 0.5);
+}
+
 TEST_F(RoundSolverTest, ADebtDoesNotDelayTheLastBytesOfABacklog) {
   input.accounts[8] = {.credit_bytes = -kDownlinkRate, .recent_share = kDownlinkRate / 2};
   add_flow(1, 7);

@@ -64,11 +64,12 @@ TEST(MtuBlackHoleTest, UplinkReportsItAndRepeatsItsMessageSlowly) {
   EXPECT_FALSE(pair.receiver.get_status().is_mtu_black_hole);
 }
 
-/// Gives a busy downlink one short outage, so that it tolerates a fade of seconds, and then ends it.
-void fail_after_short_outage(LinkPair& pair) {
+/// Gives a busy downlink one short outage of its feedback, so that it tolerates a fade of seconds, and then ends it.
+void fail_after_short_outage(LinkPair& pair, bool affects_both_directions = false) {
   for (ImpairedChannel* channel : {&pair.forward, &pair.reverse}) {
+    const Duration outage = channel == &pair.reverse || affects_both_directions ? 400ms : 0ms;
     *channel = ImpairedChannel({{kStartTime, kStartTime + 2s, 0, pair.options.conditions},
-                                {kStartTime + 2400ms, kStartTime + 5s, 0, pair.options.conditions}},
+                                {kStartTime + 2s + outage, kStartTime + 5s, 0, pair.options.conditions}},
                                /*seed=*/1);
   }
   pair.measure_efficiency(5s);
@@ -88,6 +89,15 @@ TEST(LongFadeTest, DeadLinkReturnsItsDataOnceNoFadeExplainsIt) {
   ASSERT_TRUE(pair.run_until([&] { return pair.sender.get_status().is_silent; }, 10s));
   pair.run_for(100ms);
   EXPECT_GT(pair.sender.returned_symbols, 0);
+}
+
+TEST(LongFadeTest, OnlyAnOutageOfOneDirectionDelaysTheNextVerdict) {
+  for (const bool affects_both_directions : {false, true}) {
+    LinkPair pair({.receiver_role = Role::Station});
+    fail_after_short_outage(pair, affects_both_directions);
+    pair.run_for(1s);
+    EXPECT_EQ(pair.sender.get_status().is_silent, affects_both_directions);
+  }
 }
 
 TEST(LongFadeTest, LinkKeepsItsSessionAndSendsThroughFadesOfTheFeedback) {

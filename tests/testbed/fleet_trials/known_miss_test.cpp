@@ -14,12 +14,18 @@ RunRecord simulate_scenario(const Scenario& scenario) {
   return Simulation(scenario, make_simulation_setup(scenario, {}, /*has_payload=*/false)).finish_run();
 }
 
-void expect_missed_share(std::uint64_t seed, int max_run_count = kMaxRunCount) {
+/// Returns the first share ratio under 0.8, or else that of the last run.
+double find_missed_ratio(std::uint64_t seed, int max_run_count) {
   Scenario scenario = make_random_fleet(seed).scenario;
   double ratio = 1;
   for (int run = 0; run < max_run_count && ratio >= 0.8; ++run, ++scenario.seed)
     ratio = simulate_scenario(scenario).scores.worst_window.value().ratio;
   testing::Test::RecordProperty("ratio", std::to_string(ratio));
+  return ratio;
+}
+
+void expect_missed_share(std::uint64_t seed, int max_run_count = kMaxRunCount) {
+  const double ratio = find_missed_ratio(seed, max_run_count);
   EXPECT_NONFATAL_FAILURE(EXPECT_GE(ratio, 0.8), "ratio");
 }
 
@@ -64,8 +70,8 @@ TEST(KnownMissTest, LossyChainPassesTheOtherChecksAndKeepsItsShareOnAverage) {
 // A share is the difference of two capacities, so errors of 2% halve it. About one run in ten misses the promise.
 TEST(KnownMissTest, ShareBetweenTwoSimilarCapacitiesIsMet) { expect_missed_share(90127, 5 * kMaxRunCount); }
 
-// A share falls, and the debt of the old one is repaid from the new one.
-TEST(KnownMissTest, DebtOfAnEarlierShareCostsNoLaterShare) { expect_missed_share(80151); }
+// This one must pass. A share falls, and the debt of the old one is repaid from the new one.
+TEST(KnownMissTest, DebtOfAnEarlierShareCostsNoLaterShare) { EXPECT_GE(find_missed_ratio(80151, kMaxRunCount), 0.8); }
 
 // Messages round the weights, so scaled ones give another run, and this fleet's ratio varies widely between runs.
 TEST(KnownMissTest, ScalingAllWeightsChangesNoShare) {

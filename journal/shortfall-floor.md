@@ -1,0 +1,65 @@
+# A floor for a tenant that has fallen behind
+
+Figures are worst share ratios from `simulate-fleets` with up to 40 satellites, on a shared machine. `experiments/share-options.patch` has the traces, and every option as an environment variable.
+
+## Problem
+
+15 of 724 scored fleets from seed 900001 violated promise 4. All 15 have churn or cut-offs, and none of the 235 static ones failed. For the worst window of each, a trace split the ratio into three factors:
+the share that the rounds *knew* over the true one, what they *granted* of that, and what was *decoded* of the grants. Headers limit the first to 0.95. Each fleet is listed under its lowest factor.
+
+| Factor | Fleets | Causes in the traces |
+| --- | --- | --- |
+| Known, .64 to .88 | 900084, 900991, 900228, 900658, 900507, 900943, 900862, 900346 | A new path reaches the rounds late, and an election takes 1.5 s. On 900228, the link's congestion control takes 19% loss for overflow, and halves the capacity for 8 s |
+| Granted, .81 to .86 | 900525, 900901, 900360 | The tenant repays others' credits, or queues precede its grants |
+| Decoded, .64 to .88 | 900005, 900587, 900562, 900517 | Data waits at a failed link, or most of the share lies in the window's last seconds |
+
+Two defects were general.
+
+1. **Repayment had no end.** On 900525, a tenant with small files had a credit that its links could never carry. The part of all credits that is common becomes void in every round, and that erased the others' shortfall.
+   Three tenants stayed at their floor of .83 for the whole run, which is .79 after headers. With a constant credit in one cut, the solver gave the other tenant under half of its share for a minute.
+2. **One interruption counted as a fade.** On 900587, a cut-off of 3 s taught a downlink to wait 8 s. When it failed, the rounds kept filling it for that long. One outage also lengthened all planned queues for a minute.
+
+## Options
+
+The *tuning set* is the 54 quicker fleets under .86, with other seeds for the losses. Its mean is .80. The first screen varied 17 options in 20 orthogonal runs, so each effect has a standard error of about .002.
+
+| Option | Effect |
+| --- | --- |
+| A fall of the share takes only 0.4 of the advance back | **-.016** |
+| A debt limit of 1 s, not 2 | +.006 |
+| An outage of both directions teaches no fade allowance | +.004; +.14 on 900587 |
+| A link has fades only after two outages | +.003 |
+| The floor rises with the tenant's credit | +.003 |
+| Rounds of 100 ms; half of the fallback rate; voiding by the recent share | +.002 each |
+| Queues after part of the floors; quicker probes of a stalled link; no margin before a crosslink's end; more deadline advance | Within .001 |
+| Half of the express limit; repayment in two rounds; shorter queues; data leaves a dead link after 0.6 s; a larger credit limit | -.001 to -.003 |
+
+The first row was the surprise. I expected that tenants lack credit for late paths, but more credit makes more victims than it saves. The credit cannot show who is behind, because it is relative to the others.
+So the account got a second number, which never becomes void: the *shortfall* is the recent sum of 0.97 of the share minus what was sent, and never negative. The floor is the shortfall over 2 s, up to the share.
+Shares are jointly feasible, so these floors are too.
+
+| Variant | Effect on the tuning set |
+| --- | --- |
+| The shortfall floor | +.019 |
+| Added to the cut's floor instead | +.014 |
+| From the first: 1 s; 3 s; a ratio of 1.02; of 0.88 | -.005; -.004; -.010; -.009 |
+| A limit of 1.25 or 1.6 shares; the owed rate instead of the share; the lower debt limit | Within .001 |
+| No advance | -.008 |
+| A shortfall weighs more for a tenant with a low recent share | +.003. Dropped: a debt then lingers, and two tests of convergence failed |
+| A new backlog starts with a shortfall | +.004. Dropped, as within the noise |
+
+A tenant whose express burst is blocked has no shortfall, because the queues that replace its grants hold its own data. An existing test found that.
+
+## On unseen seeds
+
+**The tuning set overstated the gain at least fivefold.** It was selected by the old code's low scores, so any other mechanism looks better on it, even with other losses. The product has the floor and both rules for fades.
+
+| Seeds 930001 to 931000 | Before | After |
+| --- | --- | --- |
+| 705 scored fleets: under .80; under .85 | 12; 39 | 12; 34 |
+| Their mean ratio; efficiency | .923; .955 | +.0010 ± .0005; unchanged |
+| The 60 quicker fleets that are lowest by the sum of both versions, twice with other losses: under .80; under .85 | 22; 54 | 16; 49 |
+
+The gain is small, at two standard errors. The changes stay because they cost nothing, and end two states that could last for ever or for 8 s. Fleet 80151, whose share falls while it has a debt, now keeps the promise.
+
+Queues that precede the grants recur in the traces. Moving old data to the stranded queue after 0.6 s instead of 3, and returning it at 15% of the rate, gave +.002 ± .002 on the last row's runs, with 18 under .80. It was not kept.
