@@ -61,7 +61,7 @@ The guess was that a relay's standing queue evicts its symbols from the cache. `
 
 ## What remains
 
-1. Let a backhaul at its minimum window recognize random loss despite a standing queue, perhaps by a low percentile of the delay instead of its minimum. Measure it beside TCP.
+1. The lossy backhaul is [fixed](early-packets.md).
 2. Let an idle ground node poll its catalog less often, and profile the rest of its cost.
 3. Less credit would save a saturated relay two thirds of its memory, at the same rate.
 4. Lanes send from several cores, and a network card may give each core its own transmit queue. Measure the reordering on hardware.

@@ -108,6 +108,8 @@ The congestion controller takes over 10% loss in fades for an overflow, until 6 
 
 ## What remains
 
+[Lanes that run between the steps](independent-lanes.md) continues this work, and replaces `relay_rate` with `relay_rate.py`.
+
 1. Shorten a saturated relay's steps, which read up to 32 MB. [Less credit alone](packet-lanes-review.md#less-credit-for-a-saturated-relay) gained a real relay nothing.
    Then measure whether sending a symbol on the lane that received it pays.
 2. Add lanes by backlog, not by busy time. A saturated relay uses three of four cores, and all four gave 15% more.
