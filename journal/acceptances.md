@@ -25,12 +25,25 @@ With 30 satellites, 3,000 files and one downlink of 1 Mbit/s (`AcceptanceTest`),
 **Data does not wait for its acceptance.** That would stop an open-loop pass, and add a round trip to each urgent file. A first batch leaves before the data, but the next one waits for 2 s, and a file
 that is acknowledged by then is never reported: the ledger has it. So the promise is that the catalog knows each file as of a stated time, and not that the row precedes the release. Files of under about 1.6 kB can outrun their entries.
 
-On a machine with a load of 100, 20,000 files of 1 kB took 8.3, 8.2 and 8.5 CPU seconds on the source with the record, and 7.6, 7.8 and 8.6 without. The ground took 5.6, 5.8 and 10.7 against 5.4, 5.6 and 9.6.
+On an idle machine with 32 cores and tmpfs, 20,000 files of 1 kB moved at a median of 6,966 a second with the record (6,523 to 7,206), and 7,193 without (6,587 to 7,340), in five alternating runs each.
+The record was slower in each pair, by 0.3 to 4.2%. The target is 6,000.
 
 ## The table
 
 `acceptances` has the files that are not released. Only the ledger ends a file: one pair of statements applies its outcome, to a batch's rows and to new ledger rows, which a cursor follows once a second. A released file's row is deleted,
 and a cancelled, evicted or expired one's stays, as the queue of its webhook and the description for tenants. I first planned for the satellite to report each end, which doubles the entries and fails for a satellite that dies before its receipt.
+
+`storage_benchmarks --benchmark_filter=record_backlog` records 120,000 files of 600 satellites. Each variant ran once, on a machine with a load of 30 to 50:
+
+| Variant | An entry, SQLite and PostgreSQL | A list of 1,000, SQLite |
+| --- | --- | --- |
+| With a second partial index of the open rows, by age | 37 and **531** µs | 155 ms |
+| Without it | 31 and 54 µs | 307 ms |
+| The list in the order of the remaining index | 35 and 53 µs | 372 ms |
+| That index covers the count | 30 and 61 µs | 17 ms |
+
+PostgreSQL had planned on empty tables, and scanned the wrong index for each batch. Removing a released row takes a further 20 and 30 µs, and the insertion of the release itself 24 and 170 µs. So a backlog of 6,000 files a second
+would take 30% of SQLite's write lock, and 55% of PostgreSQL's. The recorder therefore pauses for three times as long as its transaction, up to 1 s. An estimate for a tenant with 33,000 queued files takes 0.2 to 0.3 s.
 
 The stores' backup gets only ended rows, and those of a satellite that has been silent for a minute. Its records are never removed, so saving every row would have kept each backlogged file twice for good.
 
@@ -63,6 +76,8 @@ as other tenants finish. The slow satellite's smallest files were estimated at 1
 Each trial of `simulate-faults` runs the protocol, and half of them declare a live satellite lost. The auditor needs no clock: the files that a satellite holds while the catalog has batch n must be known once it has a complete batch n + 2.
 At the end, each row must have the ledger's outcome, or else the satellite's state. My first version skipped that last check in every trial, because it waited for more time than a trial has. Its counter of missing files, which stayed at 0 in 1,200 seeds, showed that.
 
+Seed 3400784 then found a row that stayed `cancelling`: the satellite had finished the cancellation, and a restore had taken it from the ledger. A satellite now reports such a file as `missing`, which the ledger normally overrules.
+
 | Planted defect | Seeds of 300 that fail |
 | --- | --- |
 | A new stream omits the earlier files | 59 |
@@ -75,10 +90,10 @@ with the batches and on 12 without, and `AHundredSlowTenantsGetTheirShares` on 1
 
 ## What remains
 
-1. Measure the catalog's load with 600 satellites under backlog, above all on PostgreSQL, where each entry is one statement under the write lock. Statements of many rows are the next step.
-2. `fleet transfers`, the fleet's metrics and each estimate scan the open rows, of the fleet or of one tenant. Above 200,000 queued files, a tenant gets no estimate.
+1. Measure the record with 600 real satellites under backlog. Each entry is one statement under the write lock, so statements of many rows are the next step.
+2. `fleet transfers`, the fleet's metrics and each estimate scan the open rows, and on SQLite an estimate also its tenant's ended rows. Above 200,000 queued files, a tenant gets no estimate.
 3. The estimate knows neither the contact plan nor the other tenants' backlogs. A satellite out of contact gets none, although the plan has its next pass.
 4. Find out why the slow satellite's small files wait for minutes in `ArrivalEstimateTest`. It may be a fault of the order between satellites.
 5. A file that a store loses after its release gives no `file.lost`, and a tenant's query still calls it released.
 6. Batches and confirmations are not signed, like telemetry. A relay with a valid key can add rows, or keep a satellite's files unknown, but cannot end a file.
-7. Ended rows are never removed, like the ledger's. `declare-lost` has no button on the operations page.
+7. Ended rows are never removed, like the ledger's. The page's button for `declare-lost` needs a stale satellite, so a revoked one or missing files need the command.

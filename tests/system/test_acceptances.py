@@ -325,3 +325,25 @@ def test_webhooks_announce_an_evicted_and_an_expired_file(fleet: LocalFleet) -> 
         "file.evicted": ("bulk", 12_000_000), "file.expired": ("brief", 3_000_000)}
     assert get_progress(fleet, "bulk")["state"] == "evicted"
     assert list_states(operator, "--state", "expired") == {"brief": "expired"}
+
+
+def test_the_operations_page_declares_a_silent_satellites_files_lost(fleet: LocalFleet, browser: Browser) -> None:
+    source, operator = start_chain(fleet, **HELD)
+    source.send_files("--file-id", "order", "-", input="x")
+    wait_for_record(fleet, 1)
+    source.stop(signal.SIGKILL)
+    wait_until(lambda: operator.get_node("source")["is_stale"])
+    wait_until(lambda: operator.list_transfers()["transfers"][0]["age_s"] > 16)
+    with serve_page(operator.ground.socket_path) as url:
+        headers = {"Authorization": "Bearer " + url.partition("=")[2]}
+        assert get_http_status(url.partition("#")[0] + "v1/fleet/nodes/source/declare-lost", "POST", headers) == 404
+    with serve_page(operator.ground.socket_path, "--allow-commands", "--keys", fleet.directory / "keys") as url:
+        browser.load_page(url)
+        browser.wait_for_text("search-progress", "Complete as of")
+        browser.fill_field("#node-name", "source\n")
+        browser.wait_for_text("node-actions", "Declare")
+        browser.click_button("node-actions", "Declare its files lost…")
+        browser.driver.switch_to.alert.accept()
+        browser.wait_for_text("command-note", "source: 1 file declared lost")
+        browser.fill_field("#search-text", "order\n")
+        wait_until(lambda: [row["State"] for row in browser.read_table("transfers")] == ["Lost"])

@@ -110,6 +110,11 @@ def test_tenant_reads_only_its_own_releases_through_the_socket(site, fleet):
     assert (result.returncode, result.stdout.count("OK")) == (0, 1), result.stderr
     usage = json.loads(run_as_tenant(f"{program} usage --json --tenant {TENANT}").stdout)
     assert (usage["file_count"], usage["entitled_bytes"]) == (1, None)
+    for arguments in f"status {TENANT}/scene", f"releases status --tenant {TENANT} scene":
+        assert json.loads(run_as_tenant(f"{program} {arguments} --json").stdout)["state"] == "released", arguments
+    for arguments in f"status {OTHER_TENANT}/scene", f"releases status --tenant {OTHER_TENANT} scene":
+        result = run_as_tenant(f"{program} {arguments}")
+        assert result.returncode != 0 and result.stdout == "", arguments
     for arguments in "releases list --tenant weather", "usage --tenant weather", "releases list", "policy show":
         result = run_as_tenant(f"{program} {arguments}")
         assert result.returncode != 0 and OTHER_TENANT not in result.stdout, arguments

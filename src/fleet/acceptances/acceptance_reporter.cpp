@@ -22,11 +22,10 @@ constexpr std::size_t kMaxStartedFileCount = 8;
 constexpr int kMaxFlowCount = 128;
 constexpr std::size_t kMaxReasonBytes = 400;
 
-/// Only the ledger ends a file, so each state on the way to a cancellation is "cancelling".
+/// Only the ledger ends a file. It has the outcome of one that has left the spool, unless a restore has lost that.
 std::string_view get_state_name(TransferState state) {
-  using enum TransferState;
-  if (state < Paused) return "";
-  return to_string(state == Paused || state == Conflict || state == Failed ? state : Cancelling);
+  if (state < TransferState::Paused) return "";
+  return has_left_spool(state) ? "missing" : to_string(state);
 }
 
 std::uint64_t to_unix_milliseconds(WallTime time) { return std::max(time, WallTime()).time_since_epoch() / 1ms; }
@@ -42,7 +41,8 @@ void encode_entry(const TransferStatus& status, const TransferStatus& previous, 
   if (status.deadline) entry.set_deadline_ms(to_unix_milliseconds(*status.deadline));
   entry.set_priority(static_cast<std::uint32_t>(status.priority));
   entry.set_state(std::string(get_state_name(status.state)));
-  if (is_final(status.state)) entry.set_failure_reason(status.failure_reason.substr(0, kMaxReasonBytes));
+  if (is_final(status.state) && !has_left_spool(status.state))
+    entry.set_failure_reason(status.failure_reason.substr(0, kMaxReasonBytes));
 }
 
 }  // namespace

@@ -43,7 +43,8 @@ bool is_valid(const acceptances::Entry& entry, const acceptances::Entry& inherit
   return validate_file_key({inherited.tenant(), entry.file_id()}) &&
          (entry.name().empty() || validate_file_name(entry.name())) &&
          (inherited.product().empty() || validate_file_id(inherited.product())) && entry.size() <= kMaxFileBytes &&
-         (state.empty() || state == "paused" || state == "cancelling" || state == "conflict" || state == "failed");
+         (state.empty() || state == "paused" || state == "cancelling" || state == "conflict" || state == "failed" ||
+          state == "missing");
 }
 
 /// A reason may have been cut within a character.

@@ -134,7 +134,7 @@ TrialResult run_transfer_trial(Scenario& scenario, RandomSetup random_setup,
     result.counts.emplace(to_string(kind), std::ranges::count(random_setup.link_faults, kind, &LinkFault::kind));
   }
   count_recovery_paths(record, result.counts);
-  result.recovery_s = simulation.get_time_s() - scenario.duration_s;
+  result.recovery_s = operator_record.end_s - scenario.duration_s;
   result.log += format_final_state(simulation, record);
   return result;
 }

@@ -63,6 +63,7 @@ Result<std::vector<HttpRoute>> make_api_routes(const FleetOptions& fleet, bool a
       make_forwarding_route(socket_path, "GET", "/v1/fleet/commands", {"limit"})};
   if (allows_commands) {
     routes.push_back(make_forwarding_route(socket_path, "POST", "/v1/fleet/commands/{id}/withdraw"));
+    routes.push_back(make_forwarding_route(socket_path, "POST", "/v1/fleet/nodes/{name}/declare-lost"));
     routes.push_back(make_forwarding_route(socket_path, "POST", "/v1/fleet/rollouts/{id}/stop"));
     ASSIGN_OR_RETURN(routes.emplace_back(), make_command_route(fleet));
   }

@@ -164,3 +164,13 @@ ACTIONS.set('showFiles', (tenant, node) => {
   startSearch();
   getElement('files').scrollIntoView();
 });
+ACTIONS.set('declareLost', async (node) => {
+  if (!confirm(`Tell the tenants that the open files of ${node} are lost? They still arrive if it returns.`)) return;
+  const text = await callApi(`v1/fleet/nodes/${encodeURIComponent(node)}/declare-lost`, {}, { method: 'POST' }).then(
+    ({ tenants }) => `${node}: ${formatQuantity(sumValues(tenants, (row) => row.file_count), 'files')} declared lost.`,
+    (error) => createStatus(`${node}: ${error.message}.`, 'bad'),
+  );
+  setContent('command-note', text);
+  getElement('command-note').scrollIntoView({ block: 'nearest' });
+  refreshNow();
+});

@@ -187,6 +187,7 @@ function drawNodeDetails(node, allowsCommands) {
     ...[
       isSatellite && createLink('Files', 'showFiles', '', node.name),
       isSatellite && allowsCommands && createLink('Command…', 'prepareCommand', 'logs', { node: node.name }),
+      isSatellite && allowsCommands && node.is_stale && createLink('Declare its files lost…', 'declareLost', node.name),
       createLink('Close', 'selectNode', ''),
     ].filter(Boolean),
   );
