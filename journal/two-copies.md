@@ -41,16 +41,37 @@ A tenant takes a file by deleting it, so the same routine removes copies. It nee
 | Model, with a fork that destroys any one store | Five pairs of writers, 3.5 to 8.1 million states each. It detects six new planted defects | Nothing. The rule about later copies came from writing its invariant |
 | The real code, with a power loss at every operation of a release or a repair, and then the loss of a store with or without the catalog | Directories, and mock buckets | Nothing |
 | The store trial of `simulate-faults`: three catastrophes in a row | 20 violations in the first 180 seeds | See below |
+| `audit_promises.py --only-catalog --two-copies`, on SQLite, and on PostgreSQL with a bucket | 70 faults and 17,848 releases | Nothing |
+| Real processes under load: two stores are added, one is retired, and one destroyed | SQLite and PostgreSQL | Nothing |
 | The existing test of the backup | | After a retirement, a pass that had read its rows before the reset of their stamps did not save them |
 
 | Fault in the store trial | Fix |
 | --- | --- |
 | **A second outcome after two losses with the catalog.** I had reasoned that the original's entry and the copy's record are two copies, and mirrored only the archives of stores that had left. But a repair skips taken and cancelled files, so their ledger stayed single | Each archive has a mirror in the first other active store |
+| **A second outcome after a store was replaced by an empty one.** The search for an orphan's record read only its own store, while the record had survived in a mirror. My first guess, the deletion of a lost copy's row, was another gap, but not this one | It reads the mirrors, and that row stays |
 | The copy of a failed proposal kept its store from retiring | It stays behind |
 | A repeated `store retire` chose another successor, and then never wrote the archives that it had moved. Copies are not needed for this one | It moves them again |
 
-The trial's only excuse: after a loss of the catalog, `store lost` may list a file that its tenant had taken.
+The trial's only excuse: after a loss of the catalog, `store lost` may list a file that its tenant had taken. Each of six planted defects (`copies-*`) fails 5 to 100 of 100 seeds.
+The transfer trials also run with two copies, in half of the seeds that have several stores and keep their data.
 
+
+## Cost
+
+`benchmarks/store/store_targets.py --store-count 2 --copies N`, with one ground node and both stores on one volume or server. The counts alternated three times. The machine was shared, at a load of 30 to 110 on 32 cores, so the CPU times say more than the rates.
+
+| Case | One copy | Two copies | Ground CPU seconds |
+| --- | --- | --- | --- |
+| 20,000 files of 1 kB, tmpfs | 4,557–4,930 a second | 2,989–7,034 | 5.4–6.2, then 7.2–7.4 |
+| 10,000 files of 1 kB, ext4 | 4,032–5,987 | 3,137–3,886 | 6.3–11.1, then 8.9–11.7 |
+| 4,000 files of 1 kB, S3 at 30 ms | 1,435–1,672 | 853–1,335 | 1.8–1.9, then 2.7–2.9 |
+| 4 files of 500 MB, tmpfs | 4.6–6.7 Gbit/s | 3.6–5.1 | 5.1–5.7, then 9.1–9.6 |
+| 1 GB, S3 at 30 ms and 90 MB/s a connection | 2.6–2.9 s | 9.3–10.0 s with 4 parts at once, and 4.9–6.2 s with 8, in later runs | 2.1–2.2, then 5.8–6.7 |
+
+After the loss of one of three stores, one node repaired 13,442 of 20,000 small files in 6.3 s, in one run on tmpfs.
+
+These figures omit the later checks, which took about 0.1 ms each, or two requests on S3. My first interval was a quarter of the file's age, and at most a day. That is about 50 checks in the first days, or fifteen times the CPU time of the release.
+It is now three times the age, and at most a week, so a taken file's copy can stay that long.
 
 ## What remains
 
@@ -61,4 +82,5 @@ The trial's only excuse: after a loss of the catalog, `store lost` may list a fi
 5. The catalog's backup has no signature, and a tenant's exported log is in one store.
 6. `store retire --lost` updates the rows of all its files in one transaction. Nothing was measured above 20,000 files.
 7. Two stores on one disk or in one bucket count as two.
-8. `DeliveryStore` and `RecordStore` still have one implementation each.
+8. `DeliveryStore` still has one implementation. The layers allow `transfer/ground` to use `CatalogStore` directly.
+9. An idle ground node takes 5.7 ms of CPU time a second, and 0.3.0 takes 2.8, in one run each. Of the difference, the node's thread has 1.0, the log exporter's passes 0.7, the backup's 0.6, and the store jobs most of the rest.

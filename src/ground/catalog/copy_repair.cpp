@@ -14,8 +14,8 @@ constexpr std::uint64_t kMaxPageBytes = 256 << 20;
 constexpr Duration kLeaseDuration = 15s;
 constexpr double kMinCopyBytesPerSecond = 20e6;
 constexpr Duration kRetryInterval = 3s;
-/// A file is checked again after a quarter of its age, so it costs a few dozen checks and then one a day.
-constexpr Duration kMaxCheckInterval = 24h;
+/// A file is checked again after three times its age, so it costs nine checks and then one a week.
+constexpr Duration kMaxCheckInterval = 7 * 24h;
 /// The deletion of a whole store can remove its files before its records, which then make it fail its check.
 constexpr Duration kRemovalDelay = 1min;
 constexpr std::size_t kRequiredCopyCount = 2;
@@ -26,7 +26,7 @@ constexpr char kCopyLoss[] = "UPDATE copies SET state = 'obsolete', due_time = N
 
 Duration get_age_interval(const LedgerRecord& record, WallTime now) {
   const Duration age = record.release ? now - record.release->release_time : Duration();
-  return std::clamp(age / 4, kMinCopyCheckInterval, kMaxCheckInterval);
+  return std::clamp(3 * std::min(age, kMaxCheckInterval), kMinCopyCheckInterval, kMaxCheckInterval);
 }
 
 }  // namespace

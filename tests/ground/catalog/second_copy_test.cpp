@@ -26,10 +26,10 @@ class SecondCopyTest : public testing::TestWithParam<std::string> {
     require_value(store->get_guard().set_copy_count("", 2));
   }
 
-  /// Runs the checks that are due within a day.
+  /// Runs the checks that are due within a week.
   CopyReport repair_copies() {
     for (std::size_t index = 0; index < GetParam().size(); ++index) std::ignore = store->get_guard().check_store(index);
-    now_ += 25h;
+    now_ += 8 * 24h;
     for (int count = 0; count < 10; ++count) {
       const CopyReport report = require_value(store->repair_copies(now_));
       if (!report.has_more) return report;
@@ -103,7 +103,7 @@ class SecondCopyTest : public testing::TestWithParam<std::string> {
     }
   }
 
-  [[nodiscard]] WallTime get_later_time() const { return now_ + 25h; }
+  [[nodiscard]] WallTime get_later_time() const { return now_ + 8 * 24h; }
 
  private:
   MockS3Server server_;
