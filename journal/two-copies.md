@@ -55,6 +55,9 @@ A tenant takes a file by deleting it, so the same routine removes copies. It nee
 The trial's only excuse: after a loss of the catalog, `store lost` may list a file that its tenant had taken. Each of six planted defects (`copies-*`) fails 5 to 100 of 100 seeds.
 The transfer trials also run with two copies, in half of the seeds that have several stores and keep their data.
 
+With these fixes, 3,000 new seeds from 3400001 added 5,247 stores, retired 1,771 and destroyed 5,372, of which 1,681 with the catalog. Three failed, all with one copy and a restore of the
+whole ground side: the list of accepted files kept a file as `cancelling` (3400784, 3401577, 3401839).
+
 
 ## Cost
 
