@@ -101,6 +101,7 @@ Before [One ledger](one-ledger.md), the ledger consisted of files in the stores.
 - [Store identity, tenant access, and checks of keys and plans](store-identity.md)
 - [Store faults that affect only some files](store-faults.md)
 - [Slow stores: queues on the ground, and a window for large writes](slow-stores.md)
+- [Choosing and leaving a store](store-choice.md)
 - [The speed of the delivery stores](store-speed.md)
 - [Disk I/O of the delivery store](storage-io.md)
 - [Small files into a directory store](small-files.md)

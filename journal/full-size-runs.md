@@ -286,3 +286,5 @@ That loss also slows the TCP connections to the stores. Stations raised the faul
 The question, for nine machines: do the uploads' TCP bursts cause the loss into a ground host, and does pacing or another congestion control remove it?
 
 The next question, for 128 machines, since nine did not reproduce the loss: with every placement, request, transaction, bypass and repair logged, why do large files share a store, and where do small files wait?
+
+[The answers](store-choice.md) have their own entry.

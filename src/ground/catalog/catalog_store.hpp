@@ -42,6 +42,7 @@ class CatalogStore final : public DeliveryStore {
                                             WallTime now) override {
     return uploads_.report_stalled_store(content_store_index, files, now);
   }
+  [[nodiscard]] Duration get_catalog_latency() const override { return transactions_.get_recent_latency(); }
   [[nodiscard]] bool is_remote() const override;
   /// Succeeds if the catalog and any store take a write.
   Result<> probe_write_access(std::uint64_t byte_count) override;

@@ -33,6 +33,11 @@ class StallMeter {
   /// best other store, if that is known. Returns nullopt if `progress` has advanced fast enough.
   std::optional<Stall> record_stall(std::uint64_t key, const Progress& progress,
                                     std::optional<double> other_bytes_per_second, TimePoint now);
+  /// The next call of record_stall() starts a new period.
+  void forget_stall(std::uint64_t key) {
+    const std::lock_guard lock(mutex_);
+    periods_.erase(key);
+  }
 
  private:
   struct Period {

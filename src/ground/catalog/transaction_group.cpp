@@ -5,18 +5,31 @@
 namespace crossflow {
 
 Result<StatementResults> TransactionGroup::run_write(Statements statements) {
-  // The commit of a file has about ten transactions.
-  constexpr Duration kMaxUsualLatency = 250ms;
-  constexpr Duration kDelayLifetime = 1s;
-  const TimePoint start_time = read_clock_();
+  constexpr Duration kPeakLifetime = 3s;
+  std::unique_lock lock(mutex_);
+  const auto start_time = start_times_.insert(read_clock_());
+  lock.unlock();
   Request request{std::move(statements)};
   Request* const requests[] = {&request};
   std::ignore = group_.commit_items(requests, [this](const std::vector<Request*>& group) {
     run_group(group);
     return Result<>();
   });
-  if (const TimePoint now = read_clock_(); now - start_time > kMaxUsualLatency) delay_end_time_ = now + kDelayLifetime;
+  lock.lock();
+  const TimePoint now = read_clock_();
+  if (const Duration latency = now - *start_time; latency >= peak_latency_ || now >= peak_end_time_) {
+    peak_latency_ = latency;
+    peak_end_time_ = now + kPeakLifetime;
+  }
+  start_times_.erase(start_time);
   return std::move(request.results);
+}
+
+Duration TransactionGroup::get_recent_latency() const {
+  const std::lock_guard lock(mutex_);
+  const TimePoint now = read_clock_();
+  return std::max(now < peak_end_time_ ? peak_latency_ : Duration(),
+                  start_times_.empty() ? Duration() : now - *start_times_.begin());
 }
 
 void TransactionGroup::run_group(std::span<Request* const> requests) {

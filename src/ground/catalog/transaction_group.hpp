@@ -1,7 +1,8 @@
 // Lets the concurrent write transactions of one process share one commit.
 #pragma once
 
-#include <atomic>
+#include <mutex>
+#include <set>
 
 #include "base/core/group_commit.hpp"
 #include "ground/catalog/store_selector.hpp"
@@ -16,8 +17,8 @@ class TransactionGroup {
 
   /// As Database::run_write(). After any error but Conflict, the transaction may have committed.
   Result<StatementResults> run_write(Statements statements);
-  /// True if a transaction has lately taken so long that the catalog explains calls that take seconds.
-  [[nodiscard]] bool has_recent_delay() const { return read_clock_() < delay_end_time_.load(); }
+  /// Does not block. Returns the highest latency of the running transactions and of those of the last seconds.
+  [[nodiscard]] Duration get_recent_latency() const;
   [[nodiscard]] Database& get_database() const { return database_; }
 
  private:
@@ -31,7 +32,11 @@ class TransactionGroup {
   Database& database_;
   const Clock read_clock_;
   GroupCommit<Request*> group_;
-  std::atomic<TimePoint> delay_end_time_ = TimePoint::min();
+
+  mutable std::mutex mutex_;  // Guards the members below.
+  std::multiset<TimePoint> start_times_;
+  Duration peak_latency_{};
+  TimePoint peak_end_time_ = TimePoint::min();
 };
 
 }  // namespace crossflow

@@ -122,6 +122,8 @@ class DeliveryStore {
   /// the store is slow and not only busy, new files of all nodes avoid it.
   virtual Result<StallVerdict> report_stalled_store(std::size_t content_store_index, const std::set<FileKey>& files,
                                                     WallTime now) = 0;
+  /// Does not block. Returns the highest latency of the catalog's transactions in the last seconds.
+  [[nodiscard]] virtual Duration get_catalog_latency() const = 0;
   /// True if each operation of the store waits for a network request, so that many calls must overlap.
   [[nodiscard]] virtual bool is_remote() const = 0;
   /// Durably creates and then removes a record of `byte_count` > 0 bytes that belongs to no tenant. This distinguishes

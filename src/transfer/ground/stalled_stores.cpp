@@ -4,6 +4,8 @@
 namespace crossflow {
 namespace {
 
+/// With the opening of a session, and the wait for a transaction of another thread.
+constexpr int kTransactionsPerBatch = 8;
 constexpr Duration kReportInterval = 900ms;
 
 const FileKey* find_file(const SegmentTask& task) {
@@ -16,11 +18,12 @@ const FileKey* find_file(const SegmentTask& task) {
 void StoreScheduler::hedge_stalled_batches(TimePoint now) {
   // A hedge can go to a store that is not yet known to be blocked too, so a task gets one attempt for each store.
   const auto may_hedge = [&](const SegmentTask& task) { return task.hedge_count < store_.get_content_store_count(); };
+  const Duration catalog_duration = kTransactionsPerBatch * store_.get_catalog_latency();
   std::vector<RunningJob> stalled_jobs;
   for (const auto& [id, running] : running_jobs_) {
     const SegmentJob& job = *running.job;
-    if (job.segment_class != SegmentClass::SingleSegment) continue;
-    // A hedge only adds load if the catalog is the cause, so the later ones wait longer.
+    // If the catalog is the cause, a hedge adds load, and its claim revokes that of a call that would finish sooner.
+    if (job.segment_class != SegmentClass::SingleSegment || now - job.start_time < catalog_duration) continue;
     const StallDetector& detector = job.tasks.front().hedge_count == 0 ? small_file_stalls_ : stalls_;
     if (detector.is_stalled(std::nullopt, now - job.start_time) && std::ranges::any_of(job.tasks, may_hedge))
       stalled_jobs.push_back(running);

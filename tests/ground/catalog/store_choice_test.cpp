@@ -2,6 +2,7 @@
 
 #include "ground/catalog/stall_meter.hpp"
 #include "ground/catalog/store_selector.hpp"
+#include "tests/ground/catalog/catalog_site.hpp"
 
 namespace crossflow {
 namespace {
@@ -37,6 +38,24 @@ TEST(StallMeterTest, UploadMovesOnlyIfItFinishesSoonerElsewhere) {
   EXPECT_FALSE(stall.justifies_move(900'000'000, 300'000'000, 2s));
   EXPECT_FALSE(stall.justifies_move(2'000'000'000, 30'000'000'000, 2s));  // It has not waited for 42 s yet.
   EXPECT_TRUE(measure_stall(30, 1, 0).value().justifies_move(900'000'000, 0, 2s));
+}
+
+TEST(StallVerdictTest, SlowCatalogMovesNoUpload) {
+  for (const Duration operation_duration : {0ms, 200ms}) {
+    CatalogSite site("dd", /*seed=*/1);
+    Duration delay{};
+    const auto store = site.start_process({.gate = [&] { return site.now += delay, true; }});
+    const SampleFile file{{"acme", "scene"}, 1, 3000, 1000};
+    require_value(file.write_segment(*store, 0));
+    const std::size_t index = store->find_content_store_index(file.key.file).value();
+    std::size_t moved_count = 0;
+    for (int second = 0; second < 10 && moved_count == 0; ++second, site.now += 1s) {
+      delay = operation_duration;
+      require_value(store->write_manifest(file.layout, as_byte_view("manifest"), kStartTime));
+      moved_count = require_value(store->report_stalled_store(index, {file.key.file}, kStartTime)).moved_files.size();
+    }
+    EXPECT_EQ(moved_count, operation_duration == 0ms ? 1U : 0U);
+  }
 }
 
 TEST(StoreSelectorTest, KeepsAboutHalfOfTheStoresIfMostSeemSlow) {
