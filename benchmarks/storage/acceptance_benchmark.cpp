@@ -11,7 +11,7 @@ namespace {
 
 constexpr int kSatelliteCount = 600;
 /// In each transaction. 6,000 files a second give each satellite 20 entries in 2 s.
-constexpr int kBatchCount = 50;
+constexpr int kBatchCount = 10;
 constexpr int kBatchEntryCount = 20;
 constexpr int kRoundCount = 10;
 constexpr int kReleasedRoundCount = 2;
@@ -33,7 +33,8 @@ void record_backlog(benchmark::State& state, const std::string& driver) {
       std::vector<SatelliteBatch> batches;
       for (int satellite = 0; satellite < kSatelliteCount; ++satellite) {
         acceptances::Batch& batch =
-            batches.emplace_back(SatelliteBatch{.satellite = fmt::format("sat-{}", satellite), .time = kStartTime}).batch;
+            batches.emplace_back(SatelliteBatch{.satellite = fmt::format("sat-{}", satellite), .time = kStartTime})
+                .batch;
         batch.set_stream_id(1);
         batch.set_number(round);
         for (int index = 0; index < kBatchEntryCount; ++index) {
@@ -57,11 +58,12 @@ void record_backlog(benchmark::State& state, const std::string& driver) {
         time_microseconds([&] { require_value(query_progress(catalog.get_reader(), last_key, kStartTime)); });
     const auto release_count = static_cast<double>(releases.size());
     state.counters["release_us_per_file"] = time_microseconds([&] { catalog.add_records(releases); }) / release_count;
-    state.counters["removal_us_per_file"] = time_microseconds([&] {
-                                              while (require_value(follow_ledger(*catalog.database, kStartTime))) {
-                                              }
-                                            }) /
-                                            release_count;
+    state.counters["removal_us_per_file"] =
+        time_microseconds([&] {
+          while (require_value(follow_ledger(*catalog.database, INT64_MAX, kStartTime)).has_more) {
+          }
+        }) /
+        release_count;
   }
 }
 BENCHMARK_CAPTURE(record_backlog, sqlite, "sqlite")->Iterations(1);

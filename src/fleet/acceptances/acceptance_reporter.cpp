@@ -15,7 +15,9 @@ constexpr Duration kIdleInterval = 30s;
 /// A batch occupies the first link for this long, within these limits.
 constexpr Duration kBatchDuration = 100ms;
 constexpr std::size_t kMinBatchBytes = 512;
-constexpr std::size_t kMaxBatchBytes = 40 << 10;
+constexpr std::size_t kMaxBatchBytes = 16 << 10;
+/// Each second timeout selects another ground node. Returning to the first one lets the fleet share its transactions.
+constexpr std::uint64_t kRecorderResetBatchCount = 16;
 constexpr double kMaxBudgetBytes = 4 << 10;
 constexpr std::size_t kEnvelopeBytes = 64;
 constexpr std::size_t kMaxStartedFileCount = 8;
@@ -92,12 +94,8 @@ void AcceptanceReporter::handle_message(const OperationsMessage& message, TimePo
     return;
   is_confirmed_ = true;
   timeout_.reset_delay();
-  // The shares follow new files by a round, so the next batch follows soon.
-  send_interval_ = !batch_->entries().empty()            ? kChangeInterval
-                   : !batch_->progress().flows().empty() ? kBusyInterval
-                                                         : kIdleInterval;
+  send_interval_ = batch_->entries().empty() && batch_->progress().flows().empty() ? kIdleInterval : kBusyInterval;
   if (confirmation.needs_new_stream()) start_stream();
-  batch_->set_recorder_id(confirmation.recorder_id());
 }
 
 TimePoint AcceptanceReporter::get_due_time() const {
@@ -133,8 +131,10 @@ void AcceptanceReporter::poll(TimePoint now) {
   if (budget_bytes_ < 0 || !idle_rate.is_positive()) return;
   if (std::exchange(is_confirmed_, false)) {
     fill_batch();
-  } else {
-    batch_->clear_recorder_id();
+    repetition_count_ = 0;
+    if (batch_->number() % kRecorderResetBatchCount == 0) batch_->clear_recorder_index();
+  } else if (++repetition_count_ % 2 == 0) {
+    batch_->set_recorder_index(batch_->recorder_index() + 1);
   }
   batch_->set_unreported_count(unreported_keys_.size());
   batch_->set_is_complete(has_ended_inventory_ && unreported_keys_.empty());

@@ -53,8 +53,9 @@ class AcceptanceReporter final : public OperationsEndpoint {
   bool has_ended_inventory_ = false;
   TimePoint send_time_ = TimePoint::min();
   Duration send_interval_{};  // The timeout of an unconfirmed batch, and otherwise the pause without a change.
-  Backoff timeout_{3s, 60s};
-  double budget_bytes_;  // Negative after a large batch.
+  Backoff timeout_{4s, 60s};
+  std::uint32_t repetition_count_ = 0;  // Of the current batch.
+  double budget_bytes_;                 // Negative after a large batch.
   TimePoint budget_time_;
   std::uint64_t counted_symbols_ = 0;
 };

@@ -172,6 +172,8 @@ void OperationsRouter::route_envelope(Envelope envelope, TimePoint now) {
       station_ground_ids_[port] = std::move(envelope.served_ground_ids);
       return;
     }
+    if (envelope.addressing == Addressing::ToGround && envelope.served_ground_ids.empty())
+      message.receiver_ids = get_ground_ids(port);
     deliver_message(message, now);
     // A message is relayed only once.
     const std::set<NodeId> served_ids = get_served_ids(port);
@@ -226,7 +228,7 @@ bool OperationsRouter::flood_envelope(const Envelope& envelope, TimePoint now) {
 
 std::size_t OperationsRouter::send_envelope(const Envelope& envelope, std::span<const PortIndex> ports, TimePoint now) {
   if (ports.empty()) return 0;
-  const auto& [topic, payload, route, creation_time, receive_delay] = envelope.message;
+  const auto& [topic, payload, route, creation_time, receive_delay, receiver_ids] = envelope.message;
   fleet::Message message;
   fleet::OperationsEnvelope& encoded = *message.mutable_operations_envelope();
   encoded.set_addressing(static_cast<std::uint32_t>(envelope.addressing));

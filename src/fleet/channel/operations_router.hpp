@@ -47,6 +47,8 @@ struct OperationsMessage {
   /// In the local clock. Each hop adds its delay to the message's age, so the clocks of the nodes need not agree.
   TimePoint creation_time;
   Duration receive_delay{};  ///< How long the message has waited in this node's socket.
+  /// On a ground node: all that the message's station has sent it to. Empty for a copy that a ground node has relayed.
+  std::set<NodeId> receiver_ids;
 };
 
 /// Receives every message for its node, and ignores the topics of other endpoints.

@@ -8,8 +8,9 @@ namespace crossflow {
 
 class Database;
 
-/// Runs one transaction at a time, so that receipts keep most of the catalog's write lock. A satellite repeats a batch
-/// whose transaction has failed. Runs on the node's thread.
+/// Of the ground nodes that receive a batch, only one records it. Runs one bounded transaction at a time, so that
+/// receipts keep the catalog's write lock. A satellite repeats a batch whose transaction has failed. Runs on the node's
+/// thread.
 class AcceptanceRecorder final : public OperationsEndpoint {
  public:
   /// The referenced objects must outlive the recorder.
@@ -32,6 +33,7 @@ class AcceptanceRecorder final : public OperationsEndpoint {
   std::deque<std::string> satellites_;                 // The keys of messages_, in the order of arrival.
   OptionalTime write_time_;                            // nullopt during a transaction.
   TimePoint ledger_time_;
+  std::int64_t ledger_position_ = 0;
 };
 
 }  // namespace crossflow

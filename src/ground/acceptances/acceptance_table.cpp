@@ -53,7 +53,43 @@ std::string to_ascii(std::string text) {
   return text;
 }
 
-void add_entries(Statements& statements, const acceptances::Batch& batch, const std::vector<SqlValue>& parameters) {
+/// Returns the values of each valid entry, from its tenant to its failure reason.
+std::vector<SqlRow> parse_entries(const acceptances::Batch& batch) {
+  const auto encode_time = [](std::uint64_t time_ms) { return 1000 * std::min(time_ms, kMaxTimeMs); };
+  std::vector<SqlRow> rows;
+  acceptances::Entry inherited;
+  for (const acceptances::Entry& entry : batch.entries()) {
+    if (entry.has_tenant()) inherited.set_tenant(entry.tenant());
+    if (entry.has_product()) inherited.set_product(entry.product());
+    if (entry.has_product_file_count()) inherited.set_product_file_count(entry.product_file_count());
+    if (!is_valid(entry, inherited)) continue;
+    rows.push_back({inherited.tenant(), entry.file_id(), entry.name().empty() ? entry.file_id() : entry.name(),
+                    inherited.product(), std::min<std::uint64_t>(inherited.product_file_count(), INT64_MAX),
+                    entry.size(), encode_time(entry.accept_time_ms()),
+                    entry.has_deadline_ms() ? SqlValue(encode_time(entry.deadline_ms())) : SqlValue(-1),
+                    std::min(entry.priority(), static_cast<std::uint32_t>(Priority::Urgent)),
+                    entry.state().empty() ? "queued" : entry.state(), to_ascii(entry.failure_reason())});
+  }
+  return rows;
+}
+
+/// Adds the reads that tell which writes a batch needs: two for the batch, and then one for each entry.
+void add_batch_queries(Statements& queries, const SatelliteBatch& received, std::span<const SqlRow> entries) {
+  const std::vector<SqlValue> parameters{received.batch.ends_inventory(), received.satellite,
+                                         received.batch.stream_id()};
+  queries.push_back({"SELECT batch_number FROM satellite_reports WHERE satellite = $2 AND stream_id = $3", parameters});
+  queries.push_back(
+      {fmt::format("SELECT 1 FROM acceptances WHERE $1 = 1 AND {} LIMIT 1", kIsOfOtherStream), parameters});
+  for (const SqlRow& entry : entries) {
+    queries.push_back(
+        {"SELECT 1 FROM files WHERE tenant = $1 AND file_id = $2 AND outcome <> 'lost'", {entry[0], entry[1]}});
+  }
+}
+
+/// `reads` are the results of add_batch_queries(). Returns the index of the statement that changes a row if the catalog
+/// takes the batch.
+std::size_t add_batch_writes(Statements& statements, const SatelliteBatch& received, std::span<const SqlRow> entries,
+                             std::span<const StatementResult> reads, WallTime now) {
   static const std::string kUpsert = fmt::format(
       "INSERT INTO acceptances AS old SELECT $5, $6, $2, $7, $8, $9, $10, $11, $12, $13, $14, $15, $3, $4, 0, 0, 0, 0"
       " WHERE {} ON CONFLICT (tenant, file_id, satellite) DO UPDATE SET name = $7, product = $8,"
@@ -62,25 +98,6 @@ void add_entries(Statements& statements, const acceptances::Batch& batch, const 
       " revision = CASE old.revision WHEN 0 THEN 0 ELSE old.revision + 1 END"
       " WHERE old.end_time = 0 OR old.state = 'lost'",
       kHasBatch);
-  const auto encode_time = [](std::uint64_t time_ms) { return 1000 * std::min(time_ms, kMaxTimeMs); };
-  acceptances::Entry inherited;
-  for (const acceptances::Entry& entry : batch.entries()) {
-    if (entry.has_tenant()) inherited.set_tenant(entry.tenant());
-    if (entry.has_product()) inherited.set_product(entry.product());
-    if (entry.has_product_file_count()) inherited.set_product_file_count(entry.product_file_count());
-    if (!is_valid(entry, inherited)) continue;
-    std::vector<SqlValue>& values = statements.emplace_back(Statement{kUpsert, parameters}).parameters;
-    values.insert(values.end(),
-                  {inherited.tenant(), entry.file_id(), entry.name().empty() ? entry.file_id() : entry.name(),
-                   inherited.product(), std::min<std::uint64_t>(inherited.product_file_count(), INT64_MAX),
-                   entry.size(), encode_time(entry.accept_time_ms()),
-                   entry.has_deadline_ms() ? SqlValue(encode_time(entry.deadline_ms())) : SqlValue(-1),
-                   std::min(entry.priority(), static_cast<std::uint32_t>(Priority::Urgent)),
-                   entry.state().empty() ? "queued" : entry.state(), to_ascii(entry.failure_reason())});
-  }
-}
-
-void add_batch(Statements& statements, const SatelliteBatch& received, WallTime now) {
   const acceptances::Batch& batch = received.batch;
   const std::vector<SqlValue> parameters{to_microseconds(now), received.satellite, batch.stream_id(), batch.number()};
   const Bytes progress = encode_protobuf(batch.progress());
@@ -89,17 +106,21 @@ void add_batch(Statements& statements, const SatelliteBatch& received, WallTime 
         {"INSERT INTO satellite_reports VALUES ($1, 0, 0, 0, 0, 0, $2, 0, 0, 0) ON CONFLICT DO NOTHING",
          {received.satellite, progress}});
   }
-  // A late copy of an earlier batch changes nothing.
+  // Another node may have recorded this batch, or a later one, since the reads.
   statements.push_back(
       {"UPDATE satellite_reports SET stream_id = $2, batch_number = $3, report_time = $4, unreported_count = $5,"
-       " progress = $6, complete_time = CASE $7 WHEN 1 THEN $4 ELSE complete_time END, is_silent = 0 WHERE satellite = "
-       "$1"
-       " AND CASE WHEN stream_id = $2 THEN batch_number IN ($3 - 1, $3) ELSE $3 = 1 END",
+       " progress = $6, complete_time = CASE $7 WHEN 1 THEN $4 ELSE complete_time END, is_silent = 0"
+       " WHERE satellite = $1 AND CASE WHEN stream_id = $2 THEN batch_number IN ($3 - 1, $3) ELSE $3 = 1 END",
        {received.satellite, batch.stream_id(), batch.number(), to_microseconds(received.time),
         std::min<std::uint64_t>(batch.unreported_count(), INT32_MAX), progress, batch.is_complete()}});
-  add_entries(statements, batch, parameters);
-  if (!batch.entries().empty()) add_ledger_application(statements, kIsInBatch, parameters);
-  if (batch.ends_inventory()) {
+  const std::size_t update_index = statements.size() - 1;
+  for (const SqlRow& entry : entries) {
+    std::vector<SqlValue>& values = statements.emplace_back(Statement{kUpsert, parameters}).parameters;
+    values.insert(values.end(), entry.begin(), entry.end());
+  }
+  if (std::ranges::any_of(reads.subspan(2), [](const StatementResult& read) { return !read.rows.empty(); }))
+    add_ledger_application(statements, kIsInBatch, parameters);
+  if (!reads[1].rows.empty()) {
     statements.push_back(
         {fmt::format("UPDATE acceptances SET state = 'missing', failure_reason = '', revision = revision + 1"
                      " WHERE {} AND state <> 'missing' AND {}",
@@ -107,27 +128,42 @@ void add_batch(Statements& statements, const SatelliteBatch& received, WallTime 
          parameters});
     add_ledger_application(statements, kIsOfOtherStream, parameters);
   }
-  statements.push_back(
-      {"SELECT 1 FROM satellite_reports WHERE satellite = $2 AND stream_id = $3 AND batch_number >= $4", parameters});
+  return update_index;
 }
 
 }  // namespace
 
 Result<std::vector<bool>> record_batches(Database& database, std::span<const SatelliteBatch> batches, WallTime now) {
-  Statements statements{make_assertion(kIsRecovered)};
-  std::vector<std::size_t> result_indices;
-  for (const SatelliteBatch& batch : batches) {
-    add_batch(statements, batch, now);
-    result_indices.push_back(statements.size() - 1);
+  Statements queries{
+      {"SELECT epoch, (SELECT COALESCE(MAX(file_number), 0) FROM files) FROM catalog_state"
+       " WHERE is_recovered = 1 AND incarnation = get_incarnation()"}};
+  std::vector<std::vector<SqlRow>> entries;
+  for (const SatelliteBatch& batch : batches)
+    add_batch_queries(queries, batch, entries.emplace_back(parse_entries(batch.batch)));
+  ASSIGN_OR_RETURN(const StatementResults reads, database.run_read(queries));
+  if (reads[0].rows.empty())
+    return make_error(ErrorCode::Unavailable, "catalog {} is not recovered", database.get_name());
+  // The ledger rows that have followed the reads are applied again, and then also to the new entries.
+  Statements statements{make_assertion(std::string(kIsRecovered) + " WHERE epoch = $1", reads[0].rows[0]),
+                        {"UPDATE acceptance_position SET file_number = $2 WHERE file_number > $2", reads[0].rows[0]}};
+  std::vector<bool> are_recorded(batches.size());
+  std::map<std::size_t, std::size_t> update_indices;
+  for (std::size_t index = 0, read_index = 1; index < batches.size(); ++index) {
+    const auto batch_reads = std::span(reads).subspan(read_index, 2 + entries[index].size());
+    read_index += batch_reads.size();
+    const std::uint64_t last_number = batch_reads[0].rows.empty() ? 0 : batch_reads[0].rows[0][0].get_unsigned();
+    are_recorded[index] = last_number >= batches[index].batch.number();
+    if (last_number + 1 == batches[index].batch.number())
+      update_indices[index] = add_batch_writes(statements, batches[index], entries[index], batch_reads, now);
   }
+  if (update_indices.empty()) return are_recorded;
   ASSIGN_OR_RETURN(const StatementResults results, database.run_write(statements));
-  std::vector<bool> are_recorded;
-  are_recorded.reserve(batches.size());
-  for (const std::size_t index : result_indices) are_recorded.push_back(!results[index].rows.empty());
+  for (const auto& [index, update_index] : update_indices)
+    are_recorded[index] = results[update_index].changed_row_count > 0;
   return are_recorded;
 }
 
-Result<bool> follow_ledger(Database& database, WallTime now) {
+Result<LedgerPosition> follow_ledger(Database& database, std::int64_t last_file_number, WallTime now) {
   constexpr char kNewFiles[] = "files WHERE file_number > $2 AND file_number <= $3";
   constexpr char kIsNewlySilent[] = "is_silent = 0 AND report_time < $4";
   std::vector<SqlValue> parameters{to_microseconds(now), 0, 0, to_microseconds(now - kSatelliteSilenceTimeout)};
@@ -140,7 +176,8 @@ Result<bool> follow_ledger(Database& database, WallTime now) {
                           parameters}));
   const std::int64_t position = rows.at(0)[0].get_integer();
   const std::int64_t end_position = std::min(rows[0][1].get_integer(), position + kLedgerPageRowCount);
-  if (end_position <= position && rows[0][2] == 0) return false;
+  if (position > last_file_number) return LedgerPosition{.file_number = position, .has_other_follower = true};
+  if (end_position <= position && rows[0][2] == 0) return LedgerPosition{position};
   parameters[1] = position;
   parameters[2] = end_position;
   Statements statements{
@@ -168,7 +205,7 @@ Result<bool> follow_ledger(Database& database, WallTime now) {
       {fmt::format("UPDATE satellite_reports SET is_silent = 1, revision = revision + 1 WHERE {}", kIsNewlySilent),
        parameters});
   RETURN_IF_ERROR(database.run_write(statements));
-  return end_position < rows[0][1].get_integer();
+  return LedgerPosition{end_position, end_position < rows[0][1].get_integer()};
 }
 
 Result<std::vector<SqlRow>> declare_files_lost(Database& database, const std::string& satellite, bool is_only_missing,

@@ -18,12 +18,18 @@ struct SatelliteBatch {
   WallTime time;  ///< When the satellite sent it, by this node's clock.
 };
 
-/// Applies the batches in one transaction, and skips invalid entries. Returns for each whether the catalog has it,
-/// which it does not if it lacks the previous one. Idempotent.
+/// Applies the new batches in one transaction, and skips invalid entries. Returns for each whether the catalog has it,
+/// which it does not if it lacks the previous one. A repeated batch takes no write lock.
 Result<std::vector<bool>> record_batches(Database& database, std::span<const SatelliteBatch> batches, WallTime now);
-/// Applies a page of new ledger rows to the acceptances, and marks those of silent satellites for the backup. Returns
-/// whether further pages remain.
-Result<bool> follow_ledger(Database& database, WallTime now);
+
+struct LedgerPosition {
+  std::int64_t file_number = 0;
+  bool has_more = false;
+  bool has_other_follower = false;
+};
+/// Applies a page of new ledger rows to the acceptances, and marks those of silent satellites for the backup. Leaves
+/// that to another node if the position has passed `last_file_number`, the result of the previous call.
+Result<LedgerPosition> follow_ledger(Database& database, std::int64_t last_file_number, WallTime now);
 /// Gives the open files of `satellite` the state "lost", or with `is_only_missing` those that its spool lacks. A file
 /// that the satellite reports afterwards is open again. Returns the rows (tenant, file count, bytes) of the change.
 Result<std::vector<SqlRow>> declare_files_lost(Database& database, const std::string& satellite, bool is_only_missing,

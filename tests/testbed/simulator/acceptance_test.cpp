@@ -62,6 +62,32 @@ TEST(AcceptanceTest, ThirtySatellitesBehindASlowDownlinkReportAheadOfTheirDataWi
   EXPECT_LT((uplink_bytes[1] - uplink_bytes[0]) / 300 / kSatelliteCount, 50);
 }
 
+TEST(AcceptanceTest, OneOfEightGroundNodesRecordsAndAnotherOneTakesOver) {
+  constexpr NodeIndex kSatelliteCount = 20;
+  TestScenario scenario(kSatelliteCount, 1, 8);
+  scenario.duration_s = 100;
+  scenario.add_link(0, scenario.get_station(0));
+  for (NodeIndex satellite = 0; satellite < kSatelliteCount; ++satellite) {
+    if (satellite > 0) scenario.add_link((satellite - 1) / 3, satellite);
+    for (const double start_s : {0, 20}) scenario.add_file(satellite, 500'000'000, start_s);
+  }
+  Simulation simulation(scenario, make_setup(scenario));
+  Database& database = simulation.get_catalog().get_database();
+  simulation.run_until(-1);
+  ASSERT_TRUE(database.run_schema_script(
+      "CREATE TABLE writes (satellite TEXT, batch_number BIGINT); CREATE TRIGGER count_writes AFTER UPDATE ON"
+      " satellite_reports BEGIN INSERT INTO writes VALUES (new.satellite, new.batch_number); END"));
+  simulation.run_until(15);
+  EXPECT_EQ(read_queued_files(simulation, "alpha").match_count, kSatelliteCount);
+  simulation.get_hosts()[scenario.get_ground_node(0)].set_conditions({.is_stopped = true}, to_virtual_time(15));
+  simulation.run_until(40);
+  EXPECT_EQ(read_queued_files(simulation, "alpha").match_count, 2 * kSatelliteCount);
+  const SqlRow counts =
+      database.read_rows({"SELECT COUNT(*), COUNT(DISTINCT satellite || ' ' || batch_number) FROM writes"}).value()[0];
+  EXPECT_GE(counts[0].get_unsigned(), 2 * kSatelliteCount);
+  EXPECT_EQ(counts[0].get_unsigned(), counts[1].get_unsigned());
+}
+
 enum class Backlog : std::uint8_t {
   Static,
   SlowSatellite,  ///< The links of one satellite limit it.
