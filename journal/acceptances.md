@@ -17,16 +17,28 @@ satellite that returns after `declare-lost`. Nothing is stored on board. A batch
 | --- | --- |
 | Status queries, which reach one ground node | They do not cross an open-loop downlink either, so they reach no further. They would have put a second protocol into the receiver |
 | Periodic telemetry, which each relay limits to 0.09% of its link | Cannot crowd, but the trial's link of 4 Mbit/s gives 450 B/s, so 500 entries need over a minute (computed) |
-| Messages to all ground nodes, paced by the source | Chosen. Relays of a541ae8 forward the new topic. The first node that confirms becomes the satellite's recorder, until a timeout |
+| Messages to all ground nodes, paced by the source | Chosen. Relays of a541ae8 forward the new topic. One of the station's ground nodes records each batch |
 
 A source cannot see a slow link further on, but its data is already paced for it. So batches get 5% of the bytes that the data has used, a burst of 4 kB, and without data 0.09% of the first link, up to 1 kB/s.
-With 30 satellites, 3,000 files and one downlink of 1 Mbit/s (`AcceptanceTest`), all files were recorded after 2 s. In 300 s, 347 files were released instead of 348, and the uplink carried 7 B/s more for each satellite.
+With 30 satellites, 3,000 files and one downlink of 1 Mbit/s (`AcceptanceTest`), all files were recorded after 3 s. In 300 s, 347 files were released instead of 348, and the uplink carried 7 B/s more for each satellite.
 
 **Data does not wait for its acceptance.** That would stop an open-loop pass, and add a round trip to each urgent file. A first batch leaves before the data, but the next one waits for 2 s, and a file
 that is acknowledged by then is never reported: the ledger has it. So the promise is that the catalog knows each file as of a stated time, and not that the row precedes the release. Files of under about 1.6 kB can outrun their entries.
 
 On an idle machine with 32 cores and tmpfs, 20,000 files of 1 kB moved at a median of 6,966 a second with the record (6,523 to 7,206), and 7,193 without (6,587 to 7,340), in five alternating runs each.
-The record was slower in each pair, by 0.3 to 4.2%. The target is 6,000.
+The record was slower in each pair, by 0.3 to 4.2%. The target is 6,000. That was at 76220d4c, before the change of the next section.
+
+## One writer
+
+At first, every ground node wrote a batch that named no recorder, and the satellite then named the first that confirmed it. Writes are idempotent, and no test had more than three ground nodes. With 600 satellites, 32 ground nodes and PostgreSQL,
+about 2,400 acceptances caused 43,000 insertions in 30 s. Transactions took up to 9 s, and each timeout sent a batch to all nodes again. Small files waited for 30 s.
+
+- The router tells a ground node which others have the same copy. The one with the lowest ID records it, and each second timeout selects the next.
+- A read without the lock answers repeated batches, and finds whether the ledger has any of the entries. The transaction moves the ledger's cursor back to that read, so a release in between is not missed.
+- A transaction takes no further batch beyond 200 statements, and the pause after it is ten times its latency, from 0.5 to 10 s.
+- A node that sees another one move the ledger's cursor leaves it to that node.
+
+With 100 satellite processes, 8 ground nodes and PostgreSQL, 400 files then took 400 insertions and 19 transactions in 20 s, with 17 ms in statements. I did not repeat the full size.
 
 ## The table
 
@@ -43,7 +55,7 @@ and a cancelled, evicted or expired one's stays, as the queue of its webhook and
 | That index covers the count | 30 and 61 µs | 17 ms |
 
 PostgreSQL had planned on empty tables, and scanned the wrong index for each batch. Removing a released row takes a further 20 and 30 µs, and the insertion of the release itself 24 and 170 µs. So a backlog of 6,000 files a second
-would take 30% of SQLite's write lock, and 55% of PostgreSQL's. The recorder therefore pauses for three times as long as its transaction, up to 1 s. An estimate for a tenant with 33,000 queued files takes 0.2 to 0.3 s.
+would take 30% of SQLite's write lock, and 55% of PostgreSQL's. One recorder writes at most about 400 to 1,000 entries a second, so the record lags behind such a backlog, and `fleet transfers` says so. An estimate for a tenant with 33,000 queued files takes 0.2 to 0.3 s.
 
 The stores' backup gets only ended rows, and those of a satellite that has been silent for a minute. Its records are never removed, so saving every row would have kept each backlogged file twice for good.
 
@@ -66,7 +78,7 @@ the error relative to the true wait. The first five rows ran on seed 1 at four t
 | The later of the previous row and the grant's estimate | 16%, 50% | 33%, 99% | 28%, 51% |
 | The fleet's order alone, seeds 1 and 2 | 15 and 19% | 24 and 46% | 25 and 28% |
 | **Or, if later, the satellite's bytes ahead over its links' capacity,** seeds 1 and 2 | 15 and 19% | 22 and 35% | 25 and 28% |
-| The same on seeds 3 to 5, which were not used for the choice | 14 to 18%, 62 to 63% | 20 to 39%, 82 to 96% | 22 to 30%, 45 to 51% |
+| The same on seeds 3 to 5, which were not used for the choice | 14 to 19%, 58 to 62% | 22 to 39%, 77 to 94% | 23 to 30%, 47 to 55% |
 
 I expected a flow's own grant to predict its files. But a tenant's share moves between its satellites from round to round, so a grant says little. In one run that I inspected, long waits were estimated too long, which fits a share that grows
 as other tenants finish. The slow satellite's smallest files were estimated at 10 to 80 s, and waited for 245 to 320 s.
@@ -80,17 +92,17 @@ Seed 3400784 then found a row that stayed `cancelling`: the satellite had finish
 
 | Planted defect | Seeds of 300 that fail |
 | --- | --- |
-| A new stream omits the earlier files | 59 |
-| A cancelled file's row is deleted | 67 |
-| A vanished file stays queued | 24 |
-| The catalog continues a stream after a gap | 1, so a unit test checks it |
+| A new stream omits the earlier files | 32 |
+| A cancelled file's row is deleted | 108 |
+| A vanished file stays queued | 20 |
+| The catalog takes a batch after a gap | 1 in an earlier form, so a unit test checks it |
 
 Other simulations omit the protocol, as they omit telemetry (`records_acceptances`). With it, two tests failed on their fixed seeds. Both hold only for most seeds: `SmallFilesThatWaitForASlowReceiverMoveBeforeTheStationBypassesIt` failed on 11 of 40
 with the batches and on 12 without, and `AHundredSlowTenantsGetTheirShares` on 1 of 10 either way.
 
 ## What remains
 
-1. Measure the record with 600 real satellites under backlog. Each entry is one statement under the write lock, so statements of many rows are the next step.
+1. Measure the record's lag with 600 real satellites under backlog. Each entry is one statement under the write lock, so statements of many rows are the next step.
 2. `fleet transfers`, the fleet's metrics and each estimate scan the open rows, and on SQLite an estimate also its tenant's ended rows. Above 200,000 queued files, a tenant gets no estimate.
 3. The estimate knows neither the contact plan nor the other tenants' backlogs. A satellite out of contact gets none, although the plan has its next pass.
 4. Find out why the slow satellite's small files wait for minutes in `ArrivalEstimateTest`. It may be a fault of the order between satellites.
