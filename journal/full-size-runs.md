@@ -288,3 +288,7 @@ The question, for nine machines: do the uploads' TCP bursts cause the loss into 
 The next question, for 128 machines, since nine did not reproduce the loss: with every placement, request, transaction, bypass and repair logged, why do large files share a store, and where do small files wait?
 
 [The answers](store-choice.md) have their own entry.
+
+## Three further seeds
+
+The question: with that choice of stores, striping from 64 MB and the record of acceptances, do default settings reach the four targets on new seeds?
