@@ -51,11 +51,12 @@ There were 186 kills and 167 isolations. All 1,492 accepted files were released 
 - `fleet rollout list` was the first nested subcommand of `fleet`. CLI11 read `CROSSFLOW_SOCKET` for it although it was not selected, and so overwrote the `--socket` of every
   other `fleet` command. The test of the deployment guide found it. The filter for unselected commands is now recursive.
 - The rank of a record was 0 until it was final, and the removal of an upload's contents tested for that. A released upload would have lost its contents.
+- Each ground node raised a stage in its own table, and logged it afterwards, so two nodes with different telemetry each filled the limit: 2 canaries instead of 1 in
+  `GroundNodesWithDifferentTelemetryShareOneLimit`. An append to the log is already conditional on its position. A release is now part of that one attempt only, and takes effect when it is read back.
 
 ## What remains
 
-1. Two ground nodes that release within the same few milliseconds, from different telemetry, can each fill the limit. Each reads the log first, and both choose in the order of the names, so they
-   usually agree. A strict limit needs a release that is conditional on the log's position.
+1. A canary of `roll-back` that does not run the named version succeeds without a trial. The limits and each satellite's own trial still apply.
 2. A canary that loses power during its trial stops the rollout, because the version may be the cause. The operator repeats the command.
 3. A canary is judged only by its own command. A version that returns to the mesh but delivers slowly passes.
 4. The log keeps 16 MB of finished commands. A rollout that outlives its first results shows lower counts, and makes its late satellites canaries again.

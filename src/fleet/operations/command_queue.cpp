@@ -212,11 +212,7 @@ void CommandQueue::advance_rollouts(FleetSnapshot snapshot) {
   table_.synchronize_log([this, fleet = std::move(snapshot)](const Result<>& is_current) {
     if (!is_current) return;
     const std::vector<Rollout> rollouts = list_rollouts(table_.get_records());
-    for (const auto& [id, stage] : select_releases(table_.get_records(), rollouts, fleet)) {
-      CommandRecord record = *table_.find_record(id);
-      record.stage = stage;
-      table_.merge_record(std::move(record));
-    }
+    table_.propose_stages(select_releases(table_.get_records(), rollouts, fleet));
     for (const Rollout& rollout : rollouts) {
       if (rollout.get_stop_reason().empty()) continue;
       for (const CommandRecord& record : rollout.commands) {
@@ -548,6 +544,7 @@ bool CommandQueue::serve_destination(const std::string& node_name, TimePoint now
   bool has_waiting_command = false;
   bool has_held_command = false;
   std::vector<CommandResource> running_resources;
+  std::set<std::string_view> running_upload_names;
   for (auto& [key, transmission] : destination.transmissions) {
     if (held_ids.contains(transmission.id)) continue;
     const CommandRecord& record = *table_.find_record(transmission.id);
@@ -564,9 +561,11 @@ bool CommandQueue::serve_destination(const std::string& node_name, TimePoint now
     has_held_command |= record.is_held();
     const bool is_blocked = has_waiting_command || (has_held_command && !uses_spool(body)) ||
                             (has_stalled_cancellation && uses_spool(body)) ||
+                            running_upload_names.contains(body.activate_software().name()) ||
                             std::ranges::any_of(running_resources, std::bind_front(have_common_state, resource));
     if (is_blocked && !is_independent) continue;
     if (record.state == CommandState::Running) running_resources.push_back(resource);
+    if (body.has_upload_file()) running_upload_names.insert(body.upload_file().name());
     // A satellite without its spool defers a cancellation, which cannot be withdrawn.
     const bool is_stalled = is_cancellation(body) && transmission.backoff.get_delay() == kMaxTimeout;
     has_stalled_cancellation |= is_stalled;

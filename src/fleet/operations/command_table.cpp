@@ -181,8 +181,12 @@ void CommandTable::synchronize_log(Callback callback) {
   is_overdue_ ? callback(log_status_) : waiting_callbacks_.push_back(std::move(callback));
 }
 
+bool CommandTable::has_unlogged_changes() const {
+  return !unlogged_ids_.empty() || !unlogged_targets_.empty() || !proposed_stages_.empty();
+}
+
 std::optional<operations::LogEntry> CommandTable::make_entry() {
-  if (unlogged_ids_.empty() && unlogged_targets_.empty()) return std::nullopt;
+  if (!has_unlogged_changes()) return std::nullopt;
   operations::LogEntry entry;
   entry.set_nonce(random_());
   entry.set_is_snapshot(log_.needs_snapshot());
@@ -192,6 +196,13 @@ std::optional<operations::LogEntry> CommandTable::make_entry() {
     for (const auto& [id, record] : records_) included.emplace(record.arrival_index, &record);
   }
   for (const auto& [index, record] : included) *entry.add_commands() = encode_record(*record);
+  for (const auto& [id, stage] : std::exchange(proposed_stages_, {})) {
+    const CommandRecord* const held = find_record(id);
+    if (held == nullptr || !held->is_held()) continue;
+    CommandRecord released = *held;
+    released.stage = stage;
+    *entry.add_commands() = encode_record(released);
+  }
   for (const auto& [name, target] : targets_) {
     if (entry.is_snapshot() || unlogged_targets_.contains(name)) *entry.add_targets() = target;
   }
@@ -276,7 +287,7 @@ void CommandTable::poll(TimePoint now, WallTime wall_time) {
     collection_time_ = now + kCollectionInterval;
     collect_contents();
   }
-  const bool has_changes = log_status_ && !(unlogged_ids_.empty() && unlogged_targets_.empty());
+  const bool has_changes = log_status_ && has_unlogged_changes();
   const bool is_needed = has_changes || !waiting_callbacks_.empty() || !served_callbacks_.empty();
   if (now < exchange_time_ && (is_exchanging_ || !is_needed)) return;
   std::ranges::move(std::exchange(waiting_callbacks_, {}), std::back_inserter(served_callbacks_));

@@ -28,6 +28,8 @@ class CommandTable {
 
   /// Ignores `record` unless it is new or has a higher rank.
   void merge_record(CommandRecord record);
+  /// Raises the stages only if no other node appends to the log first. Call it from a callback of synchronize_log().
+  void propose_stages(std::map<std::uint64_t, RolloutStage> stages) { proposed_stages_ = std::move(stages); }
   /// The record must not be final. It returns if the log turns out to have it.
   void erase_record(std::uint64_t id);
   /// Only the members that are not stored may be changed, and Waiting to Running. Returns null for an unknown `id`.
@@ -55,6 +57,7 @@ class CommandTable {
   struct Exchange;
 
   void load_local_records();
+  [[nodiscard]] bool has_unlogged_changes() const;
   [[nodiscard]] std::optional<operations::LogEntry> make_entry();
   Result<> run_exchange(Exchange& exchange) const;
   void apply_exchange(Exchange& exchange);
@@ -76,8 +79,9 @@ class CommandTable {
   std::map<std::string, operations::CommandTarget> targets_;
   std::set<std::uint64_t> unlogged_ids_;
   std::set<std::string> unlogged_targets_;
-  std::vector<CommandRecord> local_records_;  // Until the log has them.
-  std::vector<std::string> local_paths_;      // The files that the import replaces. Constant after the construction.
+  std::map<std::uint64_t, RolloutStage> proposed_stages_;  // By ID. Only the next entry has them.
+  std::vector<CommandRecord> local_records_;               // Until the log has them.
+  std::vector<std::string> local_paths_;  // The files that the import replaces. Constant after the construction.
   std::deque<std::pair<std::uint64_t, std::size_t>> finished_;  // IDs and sizes, oldest first.
   std::size_t finished_bytes_ = 0;
   // The finished copy commands on which a deletion can depend. They are not in `finished_`, and are never evicted.

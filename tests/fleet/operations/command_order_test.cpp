@@ -20,6 +20,40 @@ TEST_F(OperationsTest, OrderedCommandThatTheLogCannotTakeNeverRuns) {
   EXPECT_EQ(attempts.size(), 2);
 }
 
+TEST_F(OperationsTest, ActivationWaitsForItsUpload) {
+  set_downlink(1);
+  const std::uint64_t upload_id = submit_ordered_command(make_upload(0, make_contents(2 << 20))).value();
+  commands::Command activation = make_command(0);
+  activation.mutable_activate_software()->set_name("file");
+  activation.mutable_activate_software()->set_rollback_timeout_s(60);
+  const std::uint64_t activation_id = submit_ordered_command(activation).value();
+  ASSERT_EQ(wait_for_command(activation_id, 5min), Succeeded);
+  EXPECT_EQ(get_state(upload_id), Succeeded);
+}
+
+TEST(RolloutRaceTest, GroundNodesWithDifferentTelemetryShareOneLimit) {
+  OperatedFleet fleet(/*satellites=*/2, /*stations=*/1, /*ground_count=*/2);
+  for (const NodeId satellite : {0, 1}) fleet.mesh.connect_nodes(satellite, 2, 1000);
+  fleet.update_routes();
+  fleet.run_for(3s);
+  for (const NodeId satellite : {0, 1}) {
+    commands::Command command = fleet.make_command(satellite);
+    command.set_nonce(1);
+    command.mutable_rollout()->set_canary_count(1);
+    command.mutable_rollout()->set_max_active_count(1);
+    ASSERT_TRUE(fleet.submit_ordered_command(command));
+  }
+  fleet.run_for(3s);
+  for (const NodeId index : {0, 1}) {
+    FleetSnapshot snapshot = fleet.get_snapshot();
+    std::erase_if(snapshot.nodes, [&](const NodeTelemetry& node) { return node.summary->id() == index; });
+    fleet.processes[fleet.ground_id + index]->queue->advance_rollouts(snapshot);
+    fleet.mesh.nodes[fleet.ground_id + index].has_input = true;
+  }
+  fleet.run_for(10s);
+  EXPECT_EQ(fleet.attempts.size(), 1);
+}
+
 TEST_F(OperationsTest, ProductCancellationDependsOnlyOnTheCopiesOfItsTenant) {
   commands::Command copy = make_command(0);
   copy.mutable_recover_spool()->set_step("export");
