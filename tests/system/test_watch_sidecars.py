@@ -1,9 +1,11 @@
 """The sidecar that gives a watched file its priority, product and metadata."""
 
 import json
+import os
 
 import pytest
-from local_fleet import run_crossflow, wait_until
+from local_fleet import TIMEOUT_S, run_crossflow, wait_until
+from test_interrupted_commands import inject_fault
 from watching import list_transfers, start_watch, wait_for_entries, wait_for_names, wait_for_watch, write_and_rename
 from watching import write_checksums
 
@@ -71,3 +73,46 @@ def test_marker_waits_for_a_file_but_not_for_its_sidecar(fleet, completion, remo
     (directory / "b.json").write_text("{}")
     assert wait_for_names(source, 3) == [".done", "a", "b"]
     wait_until(lambda: len(list(directory.iterdir())) == (0 if removes_files else 5))
+
+
+def check_next_file_waits_for_its_sidecar(source, directory):
+    write_and_rename(directory / "scene", b"second")
+    wait_for_watch(source, directory)
+    assert len(list_transfers(source)) == 1
+    assert "has described an earlier file" in wait_for_entries(source, "waiting", ["scene"])["scene"]
+    (directory / "scene.json").write_text('{"priority": "bulk"}')
+    wait_for_names(source, 2)
+    priorities = {transfer["size_bytes"]: transfer["priority"] for transfer in list_transfers(source)}
+    assert priorities == {5: "urgent", 6: "bulk"}
+
+
+def test_sidecar_that_a_crash_leaves_describes_no_later_file(fleet):
+    source, directory = start_watch(fleet, sidecar=".json", move=True)
+    (directory / "scene.json").write_text('{"priority": "urgent"}')
+    # The first rename starts the removal of the file, and the second that of its sidecar.
+    with inject_fault(source, directory, "renameat2", "signal=KILL:when=2"):
+        write_and_rename(directory / "scene", b"first")
+        source.process.wait(TIMEOUT_S)
+    assert os.listdir(directory) == ["scene.json"]
+    source.start()
+    check_next_file_waits_for_its_sidecar(source, directory)
+
+
+def test_sidecar_of_a_kept_file_describes_no_later_version(fleet):
+    source, directory = start_watch(fleet, sidecar=".json")
+    (directory / "scene.json").write_text('{"priority": "urgent"}')
+    write_and_rename(directory / "scene", b"first")
+    wait_for_watch(source, directory)
+    check_next_file_waits_for_its_sidecar(source, directory)
+
+
+def test_sidecar_can_be_an_equal_copy_of_a_removed_one_and_outlasts_an_unfinished_file(fleet):
+    source, directory = start_watch(fleet, "close", sidecar=".json", move=True)
+    for count in 1, 2:
+        write_and_rename(directory / "scene.json", b"{}", modification_time_ns=10**18)
+        with (directory / "scene").open("wb", buffering=0) as file:
+            file.write(b"x")
+            wait_until(lambda: "open for writing" in wait_for_entries(source, "waiting", ["scene"])["scene"])
+            file.write(b"x" * count)
+        wait_until(lambda: not any(directory.iterdir()))
+    assert sorted(transfer["size_bytes"] for transfer in list_transfers(source)) == [2, 3]

@@ -7,6 +7,7 @@
 #include "base/text/text_file.hpp"
 #include "daemon/runtime/log.hpp"
 #include "satellite/watch/entry_rules.hpp"
+#include "satellite/watch/sent_files.hpp"
 
 namespace crossflow {
 namespace {
@@ -73,14 +74,9 @@ Result<Sidecar> parse_sidecar(const std::string& text) {
   return sidecar;
 }
 
-}  // namespace
-
-std::optional<std::string> find_sidecar_target(const WatchSettings& settings, std::string_view name) {
-  const std::string& suffix = settings.sidecar_suffix;
-  if (suffix.empty() || !name.ends_with(suffix) || find_path_before_removal(name)) return std::nullopt;
-  name.remove_suffix(suffix.size());
-  const std::string_view component = get_last_component(name);
-  return component.empty() || component == "." || component == ".." ? std::nullopt : std::optional<std::string>(name);
+/// Unlike a fingerprint, it outlasts the rename of an interrupted removal.
+Digest compute_write_key(std::string_view name, const FileVersion& version) {
+  return compute_sha256(as_byte_view(fmt::format("{} {} {}", version.size, version.modification_time.count(), name)));
 }
 
 Result<Sidecar> read_sidecar(const WatchSettings& settings, const std::string& name) {
@@ -103,11 +99,57 @@ Result<Sidecar> read_sidecar(const WatchSettings& settings, const std::string& n
   });
 }
 
-void remove_sidecar(const WatchSettings& settings, const WatchedFile& file) {
+}  // namespace
+
+std::optional<std::string> find_sidecar_target(const WatchSettings& settings, std::string_view name) {
+  const std::string& suffix = settings.sidecar_suffix;
+  if (suffix.empty() || !name.ends_with(suffix) || find_path_before_removal(name)) return std::nullopt;
+  name.remove_suffix(suffix.size());
+  const std::string_view component = get_last_component(name);
+  return component.empty() || component == "." || component == ".." ? std::nullopt : std::optional<std::string>(name);
+}
+
+bool remove_sidecar(const WatchSettings& settings, const WatchedFile& file) {
   Result<FileReader> reader = open_watched_file(settings, file.name + settings.sidecar_suffix);
-  if (!reader || !file.sidecar || reader->get_version() != file.sidecar->version) return;
-  if (const Result<> removed = GuardedFile(*reader, [] { return WriterState::Absent; }).remove_file(); !removed)
-    log_event(LogLevel::Warning, "watch_sidecar_kept", {{"error", removed.error().message}});
+  if (!reader || !file.sidecar || reader->get_version() != file.sidecar->version) return false;
+  const Result<> removed = GuardedFile(*reader, [] { return WriterState::Absent; }).remove_file();
+  if (!removed) log_event(LogLevel::Warning, "watch_sidecar_kept", {{"error", removed.error().message}});
+  return removed.has_value();
+}
+
+Result<Sidecar> SidecarClaims::claim_sidecar(const WatchSettings& settings, const WatchedFile& file) {
+  ASSIGN_OR_RETURN(Sidecar sidecar, read_sidecar(settings, file.name));
+  const Digest key = compute_write_key(file.name, sidecar.version);
+  const Bytes file_key = to_bytes(compute_write_key(file.name, FileVersion::from_status(file.status)));
+  const Bytes* const claim = index_.mark_fingerprint(key);
+  if (claim != nullptr && *claim == file_key) return sidecar;
+  if (claim != nullptr && *claim != Bytes(sizeof(Digest)) && !unaccepted_names_.contains(file.name)) {
+    return make_error(ErrorCode::Conflict,
+                      "its sidecar {:?} has described an earlier file; write or touch that sidecar",
+                      file.name + settings.sidecar_suffix);
+  }
+  unaccepted_names_.insert(file.name);
+  log_index_error(index_.add_fingerprint(key, file_key));
+  if (settings.removes_files) log_index_error(index_.sync_entries());
+  return sidecar;
+}
+
+void SidecarClaims::end_submission(const WatchedFile& file) {
+  if (!file.sidecar || !file.sidecar->is_used) return;
+  unaccepted_names_.erase(file.name);
+  // The next sidecar can be a copy with the same modification time.
+  if (file.sidecar->is_removed)
+    log_index_error(index_.add_fingerprint(compute_write_key(file.name, file.sidecar->version), Bytes(sizeof(Digest))));
+}
+
+void SidecarClaims::mark_claim(const std::string& name, const struct stat& sidecar_status) {
+  index_.mark_fingerprint(compute_write_key(name, FileVersion::from_status(sidecar_status)));
+}
+
+void SidecarClaims::sweep_claims(const WatchSettings& settings) {
+  log_index_error(index_.sweep_fingerprints());
+  std::erase_if(unaccepted_names_,
+                [&](const std::string& name) { return !read_entry_status(settings, name + settings.sidecar_suffix); });
 }
 
 }  // namespace crossflow

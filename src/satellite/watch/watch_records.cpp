@@ -21,12 +21,14 @@ Result<WatchRecords> WatchRecords::open(const WatchSettings& settings, const Wat
                    FingerprintIndex::open(file_system, path + ".listed", ChecksumMarkers::kRecordBytes));
   ASSIGN_OR_RETURN(FingerprintIndex marker_times,
                    FingerprintIndex::open(file_system, path + ".markers", sizeof(Duration)));
+  ASSIGN_OR_RETURN(FingerprintIndex claims, FingerprintIndex::open(file_system, path + ".sidecars", sizeof(Digest)));
   return WatchRecords{settings,
                       std::move(sent_files),
                       std::move(receipts),
                       std::move(declarations),
                       std::move(marker_times),
-                      ChecksumMarkers(settings, std::move(listed_files))};
+                      ChecksumMarkers(settings, std::move(listed_files)),
+                      SidecarClaims(std::move(claims))};
 }
 
 bool WatchRecords::is_sent(const std::string& name, const struct stat& status) {

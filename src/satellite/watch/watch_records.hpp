@@ -4,6 +4,7 @@
 #include "satellite/watch/completion_rules.hpp"
 #include "satellite/watch/pending_receipts.hpp"
 #include "satellite/watch/sent_files.hpp"
+#include "satellite/watch/sidecar.hpp"
 
 namespace crossflow {
 
@@ -28,6 +29,7 @@ struct WatchRecords {
   FingerprintIndex declarations;  ///< Of `fleet send-watched`. Also has the markers that have been ahead of the clock.
   FingerprintIndex marker_times;  ///< From the name of each kept file to the marker_time with which it was sent.
   ChecksumMarkers checksums;
+  SidecarClaims sidecars;
   std::set<std::string> damaged_names;  ///< Of the transfers whose spooled copy an original could replace.
 };
 

@@ -9,7 +9,6 @@
 #include "daemon/runtime/worker_pool.hpp"
 #include "satellite/watch/entry_rules.hpp"
 #include "satellite/watch/finished_directories.hpp"
-#include "satellite/watch/sidecar.hpp"
 #include "satellite/watch/tree_monitor.hpp"
 #include "satellite/watch/watch_records.hpp"
 
@@ -110,6 +109,7 @@ class WatchSession {
         log_index_error(records_.marker_times.sweep_fingerprints());
       }
       log_index_error(records_.declarations.sweep_fingerprints());
+      records_.sidecars.sweep_claims(settings_);
     }
     for (const std::string& name : status_.list_names()) {
       if (!read_entry_status(settings_, name)) status_.erase_entry(name);
@@ -146,7 +146,8 @@ class WatchSession {
       status_.record_entry(name, EntryState::Ignored, "its name matches a pattern of the key ignore");
     } else if (is_directory) {
       return scan_directory(name);
-    } else if (find_sidecar_target(settings_, name)) {
+    } else if (const std::optional<std::string> target = find_sidecar_target(settings_, name)) {
+      records_.sidecars.mark_claim(*target, *status);
       status_.record_entry(name, EntryState::Ignored, "it is a sidecar");
     } else if (needs_check(name, *status) || is_rewritten || pending_.contains(name)) {
       add_entry(name, *status, is_rewritten);
@@ -250,7 +251,7 @@ class WatchSession {
     if (!statement && !file->sent_version) return defer_entry(entry, statement.error());
     if (statement) file->statement = *statement;
     if (!target && !settings_.sidecar_suffix.empty()) {
-      Result<Sidecar> sidecar = read_sidecar(settings_, name);
+      Result<Sidecar> sidecar = records_.sidecars.claim_sidecar(settings_, *file);
       if (sidecar) file->sidecar = std::move(*sidecar);
       if (!sidecar && !records_.is_declared(name, *status))
         return defer_entry(entry, {EntryState::Blocked, sidecar.error().message});
@@ -346,6 +347,7 @@ class WatchSession {
   void finish_submission(Entry entry, const std::shared_ptr<WatchedFile>& file, const Result<WatchOutcome>& outcome,
                          TimePoint now) {
     --submission_count_;
+    records_.sidecars.end_submission(*file);
     const std::string& name = entry->first;
     schedule_check(entry, now + kRetryDelay);
     if (outcome == WatchOutcome::Unfinished) {

@@ -53,10 +53,11 @@ class Submission {
     const Result<WatchOutcome> outcome = submit_contents(removes_file);
     if (!outcome) return guard_.check_finished() ? outcome : WatchOutcome::Unfinished;
     if (outcome == WatchOutcome::Unstated) return outcome;
+    if (file_.sidecar) file_.sidecar->is_used = true;
     const Result<> removal = removes_file ? guard_.remove_file() : removable;
     if (!removal) return make_error(ErrorCode::Io, "it was sent, but not removed: {}", removal.error().message);
     if (removes_file) {
-      if (file_.sidecar) remove_sidecar(settings_, file_);
+      if (file_.sidecar) file_.sidecar->is_removed = remove_sidecar(settings_, file_);
       log_event(LogLevel::Info, "watch_file_removed",
                 {{"path", reader_.get_path()},
                  {"file_id", outcome == WatchOutcome::Skipped ? "" : request_.file_id.value_or("")},

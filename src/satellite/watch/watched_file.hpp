@@ -40,6 +40,9 @@ struct Sidecar {
   FileVersion version;
   std::optional<Priority> priority;
   FileMetadata metadata;
+  // A submission sets these.
+  bool is_used = false;  ///< The spool has accepted its file.
+  bool is_removed = false;
 };
 
 struct WatchedFile {
