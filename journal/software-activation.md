@@ -45,11 +45,35 @@ A thread with its own umask now creates it with the final mode.
 Of 54 variants of one sidecar, as editors and programs write them, none was misread. Byte order marks, UTF-16 and CRLF worked. `3.0` as a count and `null` as a value were refused, and are now accepted.
 Eight others are refused with their cause, such as a trailing comma. The check of a product's metadata was only in the HTTP route, so a count of 1.5 passed; it is now in the one function that every submission calls.
 
+A sidecar could outlast its file, through a crash between the two removals or in a watch without `move`, and then described the next file of that name.
+
+| Option | Result |
+| --- | --- |
+| Remove the sidecar first | After a crash, the file needs a repeated submission, whose manifest hash covers the lost metadata |
+| Rename the sidecar to a name that identifies its file | Needs a search for orphans, and does nothing without `move` |
+| Record which file a sidecar describes, before the submission (chosen) | One more index, and with `move` one sync for each file. Both are identified by name, size and modification time, because an interrupted removal changes the change time |
+
+## The second reading
+
+The parent cannot be replaced, so it was read for anything that a later version could do to it. Each row has a test.
+
+| Defect | Fix |
+| --- | --- |
+| It loaded the keys before it started a child, so a key in a later format stranded the satellite at the next power loss | It reads only the configuration file |
+| A version that forked a daemon kept the state lock, so the previous version could not start | The parent is a subreaper, and kills and awaits all descendants |
+| A node that had outlived the parent kept sending heartbeats to its process ID, and so killed the processes that reused it | The node ends at the first heartbeat that finds no process |
+| A version could request its own trial again, without end | That request is ignored. My first guard required a confirmation, which a damaged record then denied |
+| A hung `software_directory` blocked the parent | After 30 s, it runs its own executable |
+| One setting that only a later version knows made the earlier one ignore all of them, also `ports` | Each usable line applies |
+| A record that was damaged while its version ran refused every activation as "not yet confirmed" | The running version counts as confirmed |
+| An activation overtook its running upload, and so failed or took the previous contents | The ground holds it until that upload ends |
+| Only the exit status of a failed version reached the ground | A trial's standard error passes through a thread of the parent, which keeps 1 KiB. A blocked log stops only that thread |
+
 ## What remains
 
-1. A hung volume still blocks a rollback. The parent can kill the child, but a thread in an uninterruptible wait keeps the child's sockets and locks.
+1. A hung volume still blocks a rollback. A thread in an uninterruptible wait keeps the child's sockets and locks.
 2. A confirmed version that later keeps its heartbeat but has no contact stays. The parent cannot tell that from an outage.
-3. The ground learns a failed version's exit status, but not its standard error.
-4. Nothing prevents a version from migrating the spool during its trial. A release with a new format must delay that until it is confirmed.
-5. The example verifies no signature, and installs no library. The unit has run under its own system call filter, user and capability, but not under systemd.
-6. If the node crashes between the removal of a file and that of its sidecar, the sidecar stays, and describes a later file of that name that arrives before its own.
+3. Nothing prevents a version from migrating the spool during its trial. The previous one then has the fault `spool`, but takes the next activation. A release with a new format must delay the migration until it is confirmed.
+4. The example verifies no signature, and installs no library. The unit has run under its own system call filter, user and capability, but not under systemd.
+5. An activation names no hash. If its upload has failed, it takes an earlier upload of that name, and its result has that hash.
+6. A leftover sidecar still describes a later file with the same size and modification time, or any later file if the state volume was full at the crash.

@@ -6,13 +6,15 @@ import signal
 import subprocess
 import sys
 from pathlib import Path
+from types import SimpleNamespace
 
 import pytest
 import test_store_permissions
 import unit_filter
 from fleet_operator import Operator, start_commanded_fleet
-from local_fleet import LAST_RELEASE_BINARY, REPOSITORY, run_crossflow, wait_until
+from local_fleet import LAST_RELEASE_BINARY, REPOSITORY, TENANT, run_crossflow, wait_until
 from software_fleet import CRASHING_VERSION, GOOD_VERSION, HANGING_VERSION, allow_software
+from test_interrupted_commands import block_watched_read, inject_fault
 from unix_users import needs_other_users, use_service_account
 
 
@@ -80,8 +82,9 @@ def test_confirmed_version_stays_until_its_rollback(fleet):
         ("#!/bin/sh\n", "exited with code 0"),
         ("no program", "cannot be executed"),
         (HANGING_VERSION, "had no contact within 10 s"),
+        ("#!/bin/sh\ntrap '' TERM\nwhile :; do kill -USR1 $PPID; sleep 1; done\n", "had no contact within 10 s"),
     ],
-    ids=["crash", "exit", "format", "hang"],
+    ids=["crash", "exit", "format", "hang", "trial_request"],
 )
 def test_bad_version_is_rolled_back(fleet, contents, expected):
     satellite = Satellite(fleet)
@@ -90,6 +93,30 @@ def test_bad_version_is_rolled_back(fleet, contents, expected):
     assert f"the new version {expected}" in error and "runs good" in error
     assert expected in satellite.node.read_log_events("software_rolled_back")[0]["reason"]
     satellite.node.send_files("--wait", "-", input="x")
+
+
+def test_version_that_forks_a_daemon_is_rolled_back_without_it(fleet):
+    satellite = Satellite(fleet)
+    contents = GOOD_VERSION.replace("exec", "setsid -f") + "sleep 3\n"
+    assert "exited with code 0" in satellite.activate("new", contents, soak_s=30, exit_code=1).stderr
+    assert satellite.get_upload_name() == "" and satellite.get_child_id()
+
+
+def test_node_below_two_wrappers_ends_with_its_supervisor(fleet):
+    satellite = Satellite(fleet)
+    satellite.activate("new", GOOD_VERSION.replace("exec", "timeout 60") + "exit\n")
+    satellite.node.stop(signal.SIGKILL)
+    with (fleet.directory / "source/node.lock").open() as lock:
+        command = ["flock", "--timeout", "20", str(lock.fileno())]
+        assert subprocess.run(command, pass_fds=[lock.fileno()]).returncode == 0
+
+
+def test_last_output_of_a_failed_version_reaches_the_ground(fleet):
+    satellite = Satellite(fleet)
+    contents = "#!/bin/sh\nseq 100000 >&2\nprintf 'bad \\377\\0\\033[2J table\\n' >&2\nexit 3\n"
+    error = satellite.activate("bad", contents, exit_code=1).stderr
+    assert "code 3" in error and "100000" in error and "table" in error and "\033" not in error and len(error) < 3000
+    assert b"\n1\n2\n" in satellite.node.log_path.read_bytes()
 
 
 def test_version_is_rolled_back_without_the_ground(fleet):
@@ -143,9 +170,76 @@ def test_confirmed_version_is_restarted_if_it_hangs_but_not_if_it_lacks_contact(
     assert satellite.get_upload_name() == "v1"
 
 
+def test_confirmed_version_starts_although_that_of_the_launch_cannot_read_its_key(fleet):
+    satellite = Satellite(fleet)
+    key = fleet.directory / "keys/source.key"
+    converted_key = shutil.copy(key, fleet.directory / "converted.key")
+    satellite.activate("v1", GOOD_VERSION.replace("exec", f"cp {converted_key} {key}; exec"))
+    key.write_text("a later format")
+    satellite.cut_power()
+    assert satellite.get_upload_name() == "v1"
+
+
+def test_rollback_keeps_the_settings_that_the_previous_version_knows(fleet):
+    satellite = Satellite(fleet)
+    satellite.activate("v1", GOOD_VERSION)
+    satellite.operator.run_command("set", "source", "spool_bytes=7_000_000")
+    path = fleet.directory / "source/settings.toml"
+    path.write_text(path.read_text().replace("spool_bytes", "later_key = 1\nlog.level = 'later'\nspool_bytes"))
+    satellite.operator.run_command("roll-back", "v1", "source", "--soak", "0")
+    assert satellite.node.get_report()["spool"]["capacity_bytes"] == 7_000_000
+    assert "later_key" in satellite.node.get_faults()["settings"]
+
+
+def test_activation_replaces_a_record_that_is_damaged_while_its_version_runs(fleet):
+    satellite = Satellite(fleet)
+    satellite.activate("v1", GOOD_VERSION)
+    (satellite.software / "confirmed.json").write_text("{")
+    assert "runs v2" in satellite.activate("v2", GOOD_VERSION).stdout
+    assert "runs v1" in satellite.operator.run_command("roll-back", "v2", "source", "--soak", "0").stdout
+
+
+def test_software_directory_that_hangs_leaves_the_satellite_reachable(fleet):
+    satellite = Satellite(fleet)
+    satellite.activate("v1", GOOD_VERSION)
+    satellite.cut_power()
+    with inject_fault(satellite.node, satellite.software / "confirmed.json", "openat", "delay_enter=600s"):
+        os.kill(satellite.get_child_id(), signal.SIGKILL)
+        wait_until(lambda: satellite.get_upload_name() == "", timeout_s=60)
+        wait_until(satellite.node.is_ready)
+        assert "has not answered" in satellite.node.get_faults()["software"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no signal can end an uninterruptible wait")
+def test_version_is_rolled_back_if_a_volume_hangs_during_its_trial(fleet):
+    path = fleet.directory / "outgoing/scene"
+    path.parent.mkdir()
+    watch = {"directory": path.parent, "tenant": TENANT, "completion": "rename"}
+    satellite = Satellite(fleet, configure=lambda node: node.settings.update(watch=[watch]))
+    satellite.activate("new", GOOD_VERSION, "--no-wait", "--rollback-after", "15", soak_s=5)
+    wait_until(lambda: satellite.get_upload_name() == "new")
+    fleet.nodes["ground"].stop(signal.SIGKILL)
+    child = SimpleNamespace(process=SimpleNamespace(pid=satellite.get_child_id()), log_path=satellite.node.log_path)
+    with block_watched_read(child, path):
+        wait_until(lambda: satellite.get_upload_name() == "", timeout_s=25)
+
+
+def test_version_that_leaves_an_unreadable_spool_is_rolled_back_and_can_be_replaced(fleet):
+    satellite = Satellite(fleet)
+    satellite.node.send_files("--wait", "-", input="x")
+    (identity,) = (fleet.directory / "source/spool").glob("format-*")
+    later_identity = identity.with_name("format-99" + identity.suffix)
+    contents = GOOD_VERSION.replace("exec", f"mv {identity} {later_identity}; exec")
+    assert "rolled back" in satellite.activate("v1", contents, "--rollback-after", "10", exit_code=1).stderr
+    wait_until(lambda: "spool" in satellite.node.get_faults())
+    satellite.activate("v2", GOOD_VERSION.replace("exec", f"mv {later_identity} {identity}; exec"))
+    satellite.node.send_files("--retry", "--wait", "--file-id", "next", satellite.uploads / "v2")
+
+
 def test_refusal_of_the_installer_changes_nothing(fleet):
     satellite = Satellite(fleet, installer='#!/bin/sh\n[ -s "$1" ] || exit 0\necho "bad signature" >&2\nexit 3\n')
     assert "exited with code 3: bad signature" in satellite.activate("new", "x", exit_code=1).stderr
+    assert not any(satellite.software.iterdir())
     assert "has not left" in satellite.activate("new", "", exit_code=1).stderr
     (satellite.uploads / "link").symlink_to("new")
     for arguments, exit_code, expected in (

@@ -5,6 +5,7 @@
 #include <sys/stat.h>
 
 #include <charconv>
+#include <sstream>
 
 #include "base/file_system/file_system.hpp"
 #include "daemon/configuration/rotated_key.hpp"
@@ -191,8 +192,8 @@ void ChangeSupervisor::prepare_start(const std::string& state_directory, TimePoi
   const Result<bool> is_applied = apply_stored_overrides();
   if (is_applied == false) status_ = store_running_overrides(state_directory);
   if (!is_applied)
-    status_ =
-        make_error(is_applied.error().code, "the node ignores {}: {}", overrides_path_, is_applied.error().message);
+    status_ = make_error(is_applied.error().code, "the node ignores the unusable values of {}: {}", overrides_path_,
+                         is_applied.error().message);
 }
 
 Result<> ChangeSupervisor::store_running_overrides(const std::string& state_directory) const {
@@ -214,12 +215,22 @@ Result<bool> ChangeSupervisor::apply_stored_overrides() {
   if (const std::size_t position = text.find(kSequencePrefix); position != std::string::npos)
     std::from_chars(&text[position + kSequencePrefix.size()], text.data() + text.size(), sequence);
   if (sequence < values_.overrides_sequence) return false;
-  ASSIGN_OR_RETURN(SettingOverrides stored, parse_overrides(text));
   values_.overrides_sequence = sequence;
-  if (stored == values_.overrides) return true;
+  const Result<> applied = apply_overrides(text);
+  // A key that only a later version knows must not take the ports from the version to which a rollback returns.
+  std::istringstream lines(applied ? "" : text);
+  for (std::string line; std::getline(lines, line);)
+    std::ignore = apply_overrides(format_overrides(values_.overrides) + line);
+  return applied.map([] { return true; });
+}
+
+Result<> ChangeSupervisor::apply_overrides(const std::string& text) {
+  ASSIGN_OR_RETURN(SettingOverrides stored, parse_overrides(text));
+  if (stored == values_.overrides) return {};
   ASSIGN_OR_RETURN(configuration_, load_node_configuration(configuration_.path, driver_, format_overrides(stored)));
-  values_ = {configuration_.text, "", std::move(stored), configuration_.startup_values, values_.credentials, sequence};
-  return true;
+  values_ = {configuration_.text,       "", std::move(stored), configuration_.startup_values, values_.credentials,
+             values_.overrides_sequence};
+  return {};
 }
 
 bool ChangeSupervisor::needs_restart(TimePoint now) const {

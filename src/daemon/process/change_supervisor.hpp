@@ -54,6 +54,7 @@ class ChangeSupervisor {
   Result<> request_change(PendingChange change, Duration timeout);
   /// Returns false if the state directory has none, or older ones than the node is running with.
   Result<bool> apply_stored_overrides();
+  Result<> apply_overrides(const std::string& text);
   /// Gives an adopted state directory the confirmed overrides that the node is running with.
   Result<> store_running_overrides(const std::string& state_directory) const;
 

@@ -394,6 +394,13 @@ Result<> run_daemon(const std::filesystem::path& configuration_path, const Daemo
   block_control_signals();
   adapt_to_resource_limits();
   const std::optional<RestartState> restart = take_restart_state();
+  const std::optional<SoftwareRecord>& software = get_running_software();
+  if (!restart && !software) {
+    // The supervisor needs only this file. A later version may store keys or state in a format that it cannot read.
+    ASSIGN_OR_RETURN(const NodeConfiguration file,
+                     load_node_configuration(configuration_path, components.network_driver));
+    if (!file.operations.software_installer.empty()) supervise_software(file);
+  }
   ASSIGN_OR_RETURN(const std::unique_ptr<ChangeSupervisor> change_supervisor,
                    ChangeSupervisor::open(configuration_path, components.network_driver, restart));
   const NodeConfiguration& configuration = change_supervisor->get_configuration();
@@ -401,10 +408,9 @@ Result<> run_daemon(const std::filesystem::path& configuration_path, const Daemo
   if (!restart)
     RETURN_IF_ERROR(
         check_supported(configuration, change_supervisor->get_credentials().get_identity().role, components));
-  const std::optional<SoftwareRecord>& software = get_running_software();
-  if (!restart && !software && !configuration.operations.software_installer.empty()) supervise_software(configuration);
   if (!restart && software && !software->trial_error.empty())
-    log_event(LogLevel::Error, "software_rolled_back", {{"reason", "the new version " + software->trial_error}});
+    log_event(LogLevel::Error, "software_rolled_back",
+              {{"reason", "the new version " + software->trial_error}, {"output", software->trial_output}});
   start_log_thread();
   Result<> result = run_node(*change_supervisor, components, restart);
   flush_log();

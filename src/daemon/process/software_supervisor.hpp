@@ -27,8 +27,9 @@ struct SoftwareRecord {
   bool needs_spool = false;      ///< The spool was usable before the trial.
   // The supervisor sets the others for its child.
   int supervisor_id = 0;
-  std::string trial_error;  ///< Why the previous child was rolled back.
-  std::string fault;        ///< Why the child is not the confirmed version.
+  std::string trial_error;   ///< Why the previous child was rolled back.
+  std::string trial_output;  ///< The end of that child's standard error.
+  std::string fault;         ///< Why the child is not the confirmed version.
 };
 
 inline constexpr const char* kSoftwareExecutableName = "crossflow";

@@ -108,7 +108,11 @@ Result<std::string> install_version(const CommandResources& resources, const std
   }
   std::string directory = fmt::format("{}/{}XXXXXX", root, kVersionPrefix);
   if (mkdtemp(directory.data()) == nullptr) return make_errno_error(ErrorCode::Io, "cannot create {}", directory);
-  RETURN_IF_ERROR(run_installer(resources, upload_path, directory));
+  if (const Result<> installed = run_installer(resources, upload_path, directory); !installed) {
+    std::error_code ignored;
+    fs::remove_all(directory, ignored);  // It may have filled the volume.
+    return tl::make_unexpected(installed.error());
+  }
   const std::string executable = directory + '/' + kSoftwareExecutableName;
   const FileDescriptor file(open(executable.c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC));
   if (!file || syncfs(file.get()) != 0)
@@ -167,9 +171,9 @@ Result<std::optional<std::string>> run_activation(const CommandResources& resour
         "the satellite activates no software, because it has started without operations.software_installer");
   if (has_requested_trial) return std::nullopt;
   const std::uint64_t id = attempt.command.id;
-  // An activation replaces a damaged record.
-  const SoftwareRecord confirmed = read_software_record(configuration, kConfirmedRecordName).value_or(SoftwareRecord());
-  if (confirmed.command_id == id) return "the satellite runs " + describe_version(confirmed.version) + ", and keeps it";
+  const Result<SoftwareRecord> confirmed = read_software_record(configuration, kConfirmedRecordName);
+  if (confirmed && confirmed->command_id == id)
+    return "the satellite runs " + describe_version(confirmed->version) + ", and keeps it";
   if (running->command_id == id) {
     const Duration min_time = attempt.command.body.activate_software().soak_s() * 1s;
     if (!attempt.has_round_trip || TimePoint::clock::now() - resources.start_time < min_time ||
@@ -179,12 +183,15 @@ Result<std::optional<std::string>> run_activation(const CommandResources& resour
     return write_software_record(configuration, kConfirmedRecordName, *running) ? run_activation(resources, attempt)
                                                                                 : std::nullopt;
   }
+  // An activation replaces a damaged record.
   if (read_software_record(configuration, kTrialRecordName).value_or(SoftwareRecord()).command_id != id)
-    return start_trial(resources, attempt.command, *running, confirmed);
-  return make_error(ErrorCode::Io, "the activation was rolled back, because {}; the satellite runs {}",
-                    running->trial_error.empty() ? "the satellite restarted during the trial"
-                                                 : "the new version " + running->trial_error,
-                    describe_version(running->version));
+    return start_trial(resources, attempt.command, *running, confirmed.value_or(*running));
+  return make_error(
+      ErrorCode::Io, "the activation was rolled back, because {}; the satellite runs {}{}{}",
+      running->trial_error.empty() ? "the satellite restarted during the trial"
+                                   : "the new version " + running->trial_error,
+      describe_version(running->version),
+      running->trial_output.empty() ? "" : "; the new version's last output was: ", running->trial_output);
 }
 
 }  // namespace
