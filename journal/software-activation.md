@@ -65,7 +65,9 @@ The parent cannot be replaced, so it was read for anything that a later version 
 | A version could request its own trial again, without end | That request is ignored. My first guard required a confirmation, which a damaged record then denied |
 | A hung `software_directory` blocked the parent | After 30 s, it runs its own executable |
 | One setting that only a later version knows made the earlier one ignore all of them, also `ports` | Each usable line applies |
+| A full volume at the confirmation was reported as a lack of contact | The result says "not confirmed", and has the logged error |
 | A record that was damaged while its version ran refused every activation as "not yet confirmed" | The running version counts as confirmed |
+| After `rollout stop`, each satellite that was still in its trial refused `roll-back`, and these failures stopped that rollout too | A newer command ends the trial |
 | An activation overtook its running upload, and so failed or took the previous contents | The ground holds it until that upload ends |
 | Only the exit status of a failed version reached the ground | A trial's standard error passes through a thread of the parent, which keeps 1 KiB. A blocked log stops only that thread |
 
@@ -76,4 +78,4 @@ The parent cannot be replaced, so it was read for anything that a later version 
 3. Nothing prevents a version from migrating the spool during its trial. The previous one then has the fault `spool`, but takes the next activation. A release with a new format must delay the migration until it is confirmed.
 4. The example verifies no signature, and installs no library. The unit has run under its own system call filter, user and capability, but not under systemd.
 5. An activation names no hash. If its upload has failed, it takes an earlier upload of that name, and its result has that hash.
-6. A leftover sidecar still describes a later file with the same size and modification time, or any later file if the state volume was full at the crash.
+6. A leftover sidecar still describes a later file with the same size and modification time (a claim by file ID needs the hash before the submission), or any later file if the state volume was full at the crash.

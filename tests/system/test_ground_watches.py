@@ -1,6 +1,7 @@
 """Watches that a command adds, and files that a command sends with metadata."""
 
 import json
+import shutil
 import signal
 
 from fleet_operator import Operator
@@ -78,6 +79,18 @@ def test_link_that_replaces_an_added_watch_is_not_followed(fleet):
     operator.run_command("set", "source", "log.level=debug")
     wait_until(lambda: "symbolic link" in source.get_faults().get("watch", ""))
     assert wait_for_names(source, 0) == [] and (fleet.directory / "private/secret").exists()
+
+
+def test_added_watch_takes_no_key_or_state_through_a_hard_link_or_a_rename(fleet):
+    operator, source, root = start_fleet(fleet)
+    operator.run_command("set", "source", format_watch(root / "acme"))
+    (root / "acme/key").hardlink_to(fleet.directory / "keys/source.key")
+    (root / "acme/state").symlink_to(fleet.directory / "source")
+    shutil.copytree(fleet.directory / "source", root / "copy", ignore=shutil.ignore_patterns("*.sock", "reserve*"))
+    (root / "copy").rename(root / "acme/copy")
+    write_and_rename(root / "acme/scene", b"x")
+    wait_until(lambda: not (root / "acme/scene").exists() and not source.get_report()["intake"]["watch_pending_files"])
+    assert wait_for_names(source, 1) == ["scene"] and (root / "acme/key").exists()
 
 
 def test_page_adds_a_watch(fleet, browser):

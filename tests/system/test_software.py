@@ -81,8 +81,8 @@ def test_confirmed_version_stays_until_its_rollback(fleet):
         (CRASHING_VERSION, "was killed by signal 11"),
         ("#!/bin/sh\n", "exited with code 0"),
         ("no program", "cannot be executed"),
-        (HANGING_VERSION, "had no contact within 10 s"),
-        ("#!/bin/sh\ntrap '' TERM\nwhile :; do kill -USR1 $PPID; sleep 1; done\n", "had no contact within 10 s"),
+        (HANGING_VERSION, "was not confirmed within 10 s"),
+        ("#!/bin/sh\ntrap '' TERM\nwhile :; do kill -USR1 $PPID; sleep 1; done\n", "was not confirmed within 10 s"),
     ],
     ids=["crash", "exit", "format", "hang", "trial_request"],
 )
@@ -319,3 +319,23 @@ def test_satellite_of_the_last_release_joins_a_rollout_and_refuses_what_it_lacks
     assert source.get_report()["spool"]["capacity_bytes"] == 7_000_000
     for arguments in ["activate", "new", "source"], ["send", "source", "/scene", "-t", "imaging", "--replaces", "old"]:
         assert "does not have this command" in operator.run_command(*arguments, exit_code=2).stderr
+
+
+@pytest.mark.parametrize("command, name, expected_name", [("roll-back", "v2", "v1"), ("activate", "v3", "v3")])
+def test_next_command_ends_the_trial_of_a_withdrawn_activation(fleet, command, name, expected_name):
+    satellite = Satellite(fleet)
+    satellite.activate("v1", GOOD_VERSION)
+    (satellite.uploads / "v3").write_text(GOOD_VERSION)
+    output = satellite.activate("v2", GOOD_VERSION, "--no-wait", soak_s=500)
+    wait_until(lambda: satellite.get_upload_name() == "v2")
+    satellite.operator.run_command("withdraw", output.stdout.split()[2])
+    assert f"runs {expected_name}" in satellite.operator.run_command(command, name, "source", "--soak", "0").stdout
+    assert satellite.get_upload_name() == expected_name
+
+
+def test_full_software_volume_keeps_the_confirmed_version(fleet):
+    satellite = Satellite(fleet)
+    satellite.activate("v1", GOOD_VERSION)
+    with inject_fault(satellite.node, satellite.software / "confirmed.json.tmp", "pwrite64,pwritev", "error=ENOSPC"):
+        error = satellite.activate("v2", GOOD_VERSION, "--rollback-after", "10", exit_code=1).stderr
+    assert "runs v1" in error and "No space left" in error

@@ -70,7 +70,7 @@ Result<SoftwareRecord> read_record_with_timeout(const NodeConfiguration& configu
   return make_error(ErrorCode::Io, "operations.software_directory has not answered for {} s", kReadTimeout / 1s);
 }
 
-/// Copies `descriptor` to standard error until its end, closes it, and returns the last bytes.
+/// Copies `descriptor` to standard error until its end, closes it, and returns the last bytes as one line.
 std::string forward_output(int descriptor) {
   const FileDescriptor input(descriptor);
   std::string tail;
@@ -80,7 +80,8 @@ std::string forward_output(int descriptor) {
     tail.append(buffer.data(), count);
     tail.erase(0, tail.size() - std::min(tail.size(), kMaxTrialOutputBytes));
   }
-  return tail.substr(0, tail.find_last_not_of('\n') + 1);
+  std::ranges::replace(tail, '\n', ' ');
+  return tail.substr(0, tail.find_last_not_of(' ') + 1);
 }
 
 std::set<pid_t> list_children() {
@@ -256,7 +257,7 @@ void supervise_software(const NodeConfiguration& configuration) {
     if (is_kept) short_run_count = 0;
     if (!last.is_stopping && last.has_trial_request) continue;
     if (!last.is_stopping && is_trial && !is_kept) {
-      trial_error = last.has_timed_out ? fmt::format("had no contact within {} s", record.timeout_s)
+      trial_error = last.has_timed_out ? fmt::format("was not confirmed within {} s", record.timeout_s)
                                        : describe_exit_status(last.status);
       continue;
     }

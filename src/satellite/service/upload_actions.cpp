@@ -15,6 +15,7 @@
 #include "daemon/configuration/configuration.hpp"
 #include "daemon/process/process_restart.hpp"
 #include "daemon/process/software_supervisor.hpp"
+#include "daemon/runtime/log.hpp"
 #include "daemon/runtime/task_queue.hpp"
 #include "satellite/service/transfer_service.hpp"
 
@@ -28,8 +29,8 @@ constexpr Duration kInstallerCheckInterval = 20ms;
 constexpr off_t kMaxInstallerOutputBytes = 1024;
 constexpr std::string_view kVersionPrefix = "version-";
 
-/// The supervisor is about to stop this process.
-std::atomic<bool> has_requested_trial = false;
+/// This process is about to end, for the start or the end of a trial.
+std::atomic<bool> is_stopping = false;
 
 Result<std::string> resolve_upload_directory(const CommandResources& resources) {
   if (resources.upload_directory) return resources.upload_directory->resolve_path();
@@ -135,9 +136,12 @@ Result<std::optional<std::string>> start_trial(const CommandResources& resources
   const commands::ActivateSoftware& request = command.body.activate_software();
   RETURN_IF_ERROR(validate_activation(request));
   const bool runs_confirmed = running.command_id == confirmed.command_id;
-  if (!runs_confirmed && running.command_id != 0)
-    return make_error(ErrorCode::Conflict, "the activation of command {:016x} is not yet confirmed",
-                      running.command_id);
+  if (!runs_confirmed && running.command_id != 0) {
+    // This command supersedes the running trial. The confirmed version gets its next copy.
+    is_stopping = true;
+    kill(getpid(), SIGTERM);
+    return std::nullopt;
+  }
   SoftwareRecord trial{
       .version = confirmed.previous, .command_id = command.id, .timeout_s = request.rollback_timeout_s()};
   if (request.is_rollback() && confirmed.version.name != request.name())
@@ -157,7 +161,7 @@ Result<std::optional<std::string>> start_trial(const CommandResources& resources
   RETURN_IF_ERROR(check_threads_stoppable());
   trial.needs_spool = has_usable_spool(resources);
   RETURN_IF_ERROR(write_software_record(resources.configuration, kTrialRecordName, trial));
-  has_requested_trial = true;
+  is_stopping = true;
   request_software_trial();
   return std::nullopt;
 }
@@ -169,7 +173,7 @@ Result<std::optional<std::string>> run_activation(const CommandResources& resour
     return make_error(
         ErrorCode::InvalidArgument,
         "the satellite activates no software, because it has started without operations.software_installer");
-  if (has_requested_trial) return std::nullopt;
+  if (is_stopping) return std::nullopt;
   const std::uint64_t id = attempt.command.id;
   const Result<SoftwareRecord> confirmed = read_software_record(configuration, kConfirmedRecordName);
   if (confirmed && confirmed->command_id == id)
@@ -179,9 +183,10 @@ Result<std::optional<std::string>> run_activation(const CommandResources& resour
     if (!attempt.has_round_trip || TimePoint::clock::now() - resources.start_time < min_time ||
         (running->needs_spool && !has_usable_spool(resources)))
       return std::nullopt;
-    // The next copy of the command repeats a write that fails.
-    return write_software_record(configuration, kConfirmedRecordName, *running) ? run_activation(resources, attempt)
-                                                                                : std::nullopt;
+    const Result<> written = write_software_record(configuration, kConfirmedRecordName, *running);
+    if (written) return run_activation(resources, attempt);
+    log_event(LogLevel::Error, "software_not_confirmed", {{"error", written.error().message}});
+    return std::nullopt;  // The next copy of the command repeats the write.
   }
   // An activation replaces a damaged record.
   if (read_software_record(configuration, kTrialRecordName).value_or(SoftwareRecord()).command_id != id)
