@@ -8,15 +8,15 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from fleet_operator import Operator
-from local_fleet import LAST_RELEASE_BINARY, TENANT, link_nodes, run_crossflow, wait_until
+from local_fleet import LAST_RELEASE_BINARY, TENANT, create_fleet, link_nodes, run_crossflow, wait_until
 from test_keys import read_files
 from test_operations_problems import open_page, read_problems
 from test_rolling_upgrade import send_until_stopped
 from test_telemetry import read_stored_telemetry
 
 
-def start_fleet(fleet):
-    shutil.copy(fleet.directory / "keys/ca.crt", fleet.directory / "launch-ca.crt")
+def start_fleet(fleet, launch_text=None):
+    (fleet.directory / "launch-ca.crt").write_text(launch_text or (fleet.directory / "keys/ca.crt").read_text())
     for node in fleet.nodes.values():
         node.settings["keys"]["ca_certificate"] = "launch-ca.crt"
     fleet.start_nodes()
@@ -90,13 +90,9 @@ def test_loaded_fleet_follows_through_kills_lost_state_and_a_missed_replacement(
 
 def test_stolen_key_loses_its_sessions_and_its_signatures(fleet):
     source = fleet.add_chain()
-    stolen = fleet.directory / "stolen"
-    shutil.copytree(fleet.directory / "keys", stolen)
-    run_crossflow("keys", "issue", "--keys", stolen, "--role", "satellite", "rogue")
+    stolen = copy_key_directory(fleet, "stolen")
+    add_rogue_node(fleet, stolen, source)
     run_crossflow("keys", "issue", "--keys", stolen, "--role", "operator", "thief")
-    for name in "rogue.crt", "rogue.key":
-        shutil.copy(stolen / name, fleet.directory / "keys")
-    link_nodes(fleet.add_node("rogue", "satellite"), source, 100)
     operator = start_fleet(fleet)
     run_steps(operator, "stage")
     refusal = run_keys(operator, "rotate-ca", "switch", "--keys", stolen, exit_code=2).stderr
@@ -201,3 +197,138 @@ def test_unrelated_second_ca_is_refused_by_a_node_and_trusted_for_releases(fleet
         assert len(verify_releases(fleet, "both.crt")) == 1
         result = run_crossflow("node", "--check", "--config", source.write_configuration(), exit_code=2)
         assert "second CA" in result.stderr and "keys rotate-ca" in result.stderr
+
+
+def copy_key_directory(fleet, name):
+    return shutil.copytree(fleet.directory / "keys", fleet.directory / name)
+
+
+def add_rogue_node(fleet, key_directory, peer):
+    run_crossflow("keys", "issue", "--keys", key_directory, "--role", "satellite", "rogue")
+    for name in "rogue.crt", "rogue.key":
+        shutil.copy(key_directory / name, fleet.directory / "keys")
+    rogue = fleet.add_node("rogue", "satellite")
+    link_nodes(rogue, peer, 100)
+    return rogue
+
+
+def test_staging_refuses_the_successor_of_another_key_directory(fleet):
+    fleet.add_chain()
+    other = copy_key_directory(fleet, "other")
+    operator = start_fleet(fleet)
+    ca_id = json.loads(run_keys(operator, "rotate-ca", "stage", "--keys", other, "--json").stdout)["ca_id"]
+    files = read_files(fleet.directory / "keys")
+    refusal = run_keys(operator, "rotate-ca", "stage", exit_code=6).stderr
+    assert f"another key directory has staged CA {ca_id}" in refusal
+    assert read_files(fleet.directory / "keys") == files
+    (other / "next-ca.key").unlink()  # The operator keeps the spare key elsewhere.
+    run_keys(operator, "rotate-ca", "stage", "--keys", other)
+
+
+def test_concurrent_steps_in_one_key_directory_lose_no_key(fleet):
+    fleet.add_chain()
+    operator = start_fleet(fleet)
+    with ThreadPoolExecutor() as executor:
+        for step in ["stage", "switch", "retire"] * 3:
+            assert len(set(executor.map(lambda _: run_steps(operator, step)["ca_id"], range(4)))) == 1
+
+
+def test_spare_key_suffices_if_no_node_has_its_staging(fleet):
+    source = fleet.add_chain()
+    keys, operator = fleet.directory / "keys", Operator(fleet)
+    launch_text = (keys / "ca.crt").read_text()
+    with create_fleet() as bench:  # Its catalog is discarded before the launch.
+        ground = bench.add_node("ground", "ground")
+        shutil.copytree(keys, bench.directory / "keys", dirs_exist_ok=True)
+        ground.start()
+        run_keys(operator, "rotate-ca", "stage", "--socket", ground.socket_path)
+    (keys / "ca.key").unlink()
+    start_fleet(fleet, launch_text)
+    run_steps(operator, "switch", "retire")
+    wait_until(lambda: get_step(source) == "retired")
+
+
+def test_spare_key_suffices_after_a_ground_node_was_revoked(fleet):
+    fleet.add_chain()
+    keys, operator = fleet.directory / "keys", start_fleet(fleet)
+    run_steps(operator, "stage")
+    fleet.issue_keys("ground", "stolen")
+    run_keys(operator, "revoke", "stolen")
+    (keys / "ca.key").unlink()
+    assert "ground node's key" in run_keys(operator, "rotate-ca", "switch", exit_code=2).stderr
+    with (keys / "next-ca.key").open("a") as file:
+        print((keys / "ground.key").read_text().splitlines()[-1], file=file)
+    assert run_steps(operator, "switch", "retire")["ca_step"] == "retired"
+
+
+def test_retirement_names_a_revoked_node_that_a_restored_key_directory_lacks(fleet):
+    fleet.add_chain()
+    operator = start_fleet(fleet)
+    backup = copy_key_directory(fleet, "backup")
+    fleet.issue_keys("ground", "former")  # Its releases verify only with a kept certificate.
+    run_keys(operator, "revoke", "former")
+    for step in "stage", "switch":
+        run_keys(operator, "rotate-ca", step, "--keys", backup)
+    assert "issued/ID.crt: former;" in run_keys(operator, "rotate-ca", "retire", "--keys", backup, exit_code=6).stderr
+
+
+def test_retirement_warns_of_a_plan_whose_signer_it_ends(fleet):
+    fleet.add_chain()
+    stolen = copy_key_directory(fleet, "stolen")
+    operator = start_fleet(fleet)
+    run_crossflow("keys", "issue", "--keys", stolen, "--role", "operator", "thief")
+    plan = fleet.directory / "plan.csv"
+    plan.write_text("start_s,end_s,node_a,terminal_a,node_b,terminal_b,rate_mbps,reverse_rate_mbps\n")
+    publication = "plan", "publish", plan, "--epoch", "2027-03-01T12:00:00Z"
+    run_crossflow(*publication, "--keys", stolen, "--operator", "thief", env=operator.environment)
+    run_steps(operator, "stage", "switch")
+    assert "plan publish" in run_keys(operator, "rotate-ca", "retire").stderr
+    run_crossflow(*publication, env=operator.environment)
+    run_steps(operator, "stage", "switch")
+    assert "plan publish" not in run_keys(operator, "rotate-ca", "retire").stderr
+
+
+def test_ground_node_without_its_state_keeps_a_waiting_command_of_the_new_ca(fleet):
+    source = fleet.add_chain()
+    operator = start_fleet(fleet)
+    run_steps(operator, "stage", "switch")
+    fleet.issue_keys("operator", "second")
+    source.stop()
+    fleet.nodes["station"].stop()
+    command_id = operator.queue_command("logs", "source", "--operator", "second")
+    operator.ground.stop()
+    shutil.rmtree(operator.ground.socket_path.parent)
+    operator.ground.start()
+    wait_until(lambda: "state" in operator.get_command(command_id))
+    assert operator.get_command(command_id)["state"] != "failed"
+    fleet.nodes["station"].start()
+    source.start()
+    wait_until(lambda: operator.get_command(command_id)["state"] == "succeeded")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the state directory records the retirement")
+def test_node_without_its_state_refuses_a_certificate_of_the_retired_ca(fleet):
+    source = fleet.add_chain()
+    rogue = add_rogue_node(fleet, copy_key_directory(fleet, "stolen"), source)
+    operator = start_fleet(fleet)
+    run_steps(operator, "stage", "switch")
+    rogue.stop()
+    run_keys(operator, "rotate-ca", "retire", "--force")
+    wait_until(lambda: get_step(source) == "retired")
+    for node in fleet.nodes["station"], source:
+        node.stop()
+    shutil.rmtree(source.socket_path.parent / "fleet")
+    source.log_path.write_text("")
+    source.start()
+    rogue.start()
+    wait_until(lambda: source.get_report()["ports"][1]["peer"] or "retired CA" in source.log_path.read_text())
+    assert source.get_report()["ports"][1]["peer"] is None
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a thief of ca.key could otherwise replace the spare CA")
+def test_ca_can_be_replaced_after_the_loss_of_the_staged_key(fleet):
+    fleet.add_chain()
+    operator = start_fleet(fleet)
+    run_steps(operator, "stage")
+    (fleet.directory / "keys/next-ca.key").unlink()
+    run_steps(operator, "stage", "switch")

@@ -311,7 +311,6 @@ def test_revocation_of_a_ground_node_replaces_the_installation_key(fleet: LocalF
     assert fleet.get_release_path(transfer).read_bytes() == MARKER * 1000
     assert not read_public_keys(fleet) and not has_plaintext(station)
     assert ground.get_report()["receiver"]["unknown_key_segments"] == 0
-    assert not has_plaintext(station)
 
 
 def test_file_is_delivered_after_every_key_file_is_damaged(fleet: LocalFleet) -> None:

@@ -38,7 +38,7 @@ class SignatureVerifier {
 
   /// Null for simulated credentials, whose CA cannot be replaced.
   [[nodiscard]] virtual std::shared_ptr<const AuthorityChain> get_authorities() const { return nullptr; }
-  /// True if a CA is retired, and `certificate` is not valid.
+  /// True if a retired CA has issued `certificate`, and its successor has not kept it.
   [[nodiscard]] virtual bool is_retired(ByteView /*certificate*/) const { return false; }
 
   /// Adds to the IDs whose handshakes and signatures are refused. Established sessions are the caller's to end.
@@ -75,7 +75,7 @@ class Credentials : public SignatureVerifier {
   [[nodiscard]] virtual const InstallationKeys& get_installation_keys() const = 0;
   /// Fills `secret` with new key material. Only simulated credentials use `seed`, which differs for each call.
   virtual void generate_secret(MutableByteView secret, std::uint64_t seed) const = 0;
-  /// Returns the IDs of the peers whose accepted certificates `chain` retires. Their sessions are the caller's to end.
+  /// Returns the IDs of the peers whose accepted certificates `chain` refuses. Their sessions are the caller's to end.
   virtual std::set<NodeId> set_authorities(const AuthorityChain& /*chain*/) { return {}; }
   /// Returns at most 72 bytes.
   [[nodiscard]] virtual Bytes sign(SignaturePurpose purpose, ByteView message) const = 0;

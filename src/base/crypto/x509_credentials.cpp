@@ -29,10 +29,7 @@ class WithX509Verifier : public Interface {
     return {verifier, &verifier->get_chain()};
   }
 
-  bool is_retired(ByteView certificate) const final {
-    const auto verifier = get_verifier();
-    return verifier->get_chain().retired_count > 0 && !verifier->get_signer(certificate);
-  }
+  bool is_retired(ByteView certificate) const final { return get_verifier()->is_retired(certificate); }
 
  protected:
   std::shared_ptr<const X509Verifier> get_verifier() const {
@@ -92,27 +89,35 @@ class X509Credentials final : public WithX509Verifier<Credentials> {
     const std::lock_guard lock(mutex_);
     verifier_ = std::make_shared<X509Verifier>(chain);
     std::set<NodeId> retired_ids;
-    for (const auto& [hash, issuer_index, id] : accepted_peers_) {
-      if (chain.is_retired(issuer_index, hash)) retired_ids.insert(id);
-    }
-    std::erase_if(accepted_peers_, [&](const auto& peer) { return chain.is_retired(get<1>(peer), get<0>(peer)); });
+    std::erase_if(accepted_peers_, [&](const auto& peer) {
+      const auto& [hash, id, issuers] = peer;
+      // A stolen key may have signed another successor than the one that is staged.
+      const auto [issuer, trusted] = std::ranges::mismatch(issuers, chain.certificates);
+      const bool is_invalid = (issuer != issuers.end() && trusted != chain.certificates.end()) ||
+                              chain.is_retired(issuers.size() - 1, hash);
+      if (is_invalid) retired_ids.insert(id);
+      return is_invalid;
+    });
     return retired_ids;
   }
 
  private:
   /// With `successors`, a node that has missed a replacement of the CA still gets the link over which it learns of it.
   Result<X509Verifier::Signer> authorize_certificate(ByteView certificate, std::span<const Bytes> successors) const {
-    const auto verifier = get_verifier();
+    auto verifier = get_verifier();
     Result<X509Verifier::Signer> peer = verifier->get_signer(certificate);
     if (!peer && !successors.empty()) {
       AuthorityChain chain = verifier->get_chain();
       chain.add_successors(successors);
-      peer = X509Verifier(std::move(chain)).get_signer(certificate);
+      verifier = std::make_shared<X509Verifier>(std::move(chain));
+      peer = verifier->get_signer(certificate);
     }
     RETURN_IF_ERROR(peer);
     RETURN_IF_ERROR(authorize_peer(peer->subject, *this));
+    std::vector<Bytes> issuers = verifier->get_chain().certificates;
+    issuers.resize(peer->issuer_index + 1);
     const std::lock_guard lock(mutex_);
-    accepted_peers_.emplace(compute_sha256(certificate), peer->issuer_index, peer->subject.identity.id);
+    accepted_peers_.emplace(compute_sha256(certificate), peer->subject.identity.id, std::move(issuers));
     return peer;
   }
 
@@ -130,8 +135,8 @@ class X509Credentials final : public WithX509Verifier<Credentials> {
   Bytes certificate_;
   OpensslPointer<EVP_PKEY> private_key_;
   OpensslPointer<SSL_CTX> dtls_context_;
-  // The hash, issuer index and ID of each certificate. Guarded by mutex_.
-  mutable std::set<std::tuple<Digest, std::size_t, NodeId>> accepted_peers_;
+  // The hash and ID of each certificate, and the CAs up to its issuer. Guarded by mutex_.
+  mutable std::set<std::tuple<Digest, NodeId, std::vector<Bytes>>> accepted_peers_;
 };
 
 }  // namespace

@@ -129,6 +129,12 @@ Result<X509Verifier::Signer> X509Verifier::get_signer(ByteView certificate) cons
   return signer;
 }
 
+bool X509Verifier::is_retired(ByteView certificate) const {
+  if (chain_.retired_count == 0 || get_signer(certificate)) return false;
+  const auto index = parse_certificate_der(certificate).and_then([&](auto parsed) { return find_issuer(*parsed); });
+  return index && chain_.is_retired(*index, compute_sha256(certificate));
+}
+
 Result<CertificateSubject> X509Verifier::verify_signature(SignaturePurpose purpose, ByteView message,
                                                           ByteView signature, ByteView certificate) const {
   ASSIGN_OR_RETURN(const Signer signer, get_signer(certificate));

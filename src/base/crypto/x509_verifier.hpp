@@ -38,6 +38,7 @@ class X509Verifier {
   /// Verifies a DER certificate. Ignores validity periods: a satellite with a wrong clock could otherwise never be
   /// reached to correct it.
   Result<Signer> get_signer(ByteView certificate) const;
+  [[nodiscard]] bool is_retired(ByteView certificate) const;
 
  private:
   Result<std::size_t> find_issuer(X509& certificate) const;

@@ -94,7 +94,8 @@ Result<CertificateAuthority> CertificateAuthority::parse(std::string_view certif
   if (installation_keys.newest_public_key ? !installation_keys.has_newest_private_key()
                                           : !installation_keys.private_keys.empty())
     return make_error(ErrorCode::InvalidArgument,
-                      "one of the CA's two files lacks an 'Installation-Key:' line of the other");
+                      "one of the CA's two files lacks an 'Installation-Key:' line of the other; a ground node's "
+                      "key also has the lines of the CA's key");
   return CertificateAuthority(
       std::make_shared<State>(State{std::move(chain), std::move(certificate), std::move(key), installation_keys}));
 }

@@ -1,11 +1,11 @@
 #include "fleet/authority/key_directory.hpp"
 
 #include <fcntl.h>
+#include <sys/file.h>
 #include <sys/stat.h>
 
 #include <algorithm>
 
-#include "base/core/posix.hpp"
 #include "base/crypto/installation_key.hpp"
 #include "base/crypto/key_generation.hpp"
 #include "base/crypto/pem_file.hpp"
@@ -153,6 +153,12 @@ Result<std::vector<IssuedKey>> list_issued_keys(const path& directory) {
       read_certificate_file(get_credential_files(directory, kAuthorityName).certificate).and_then(parse_revocations));
   for (IssuedKey& key : keys) key.is_revoked = revocations.contains(key.subject.identity.id);
   return keys;
+}
+
+Result<FileDescriptor> lock_key_directory(const path& directory, bool is_exclusive) {
+  FileDescriptor descriptor(::open(directory.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  if (descriptor && ::flock(descriptor.get(), is_exclusive ? LOCK_EX : LOCK_SH) == 0) return descriptor;
+  return make_errno_error(ErrorCode::InvalidArgument, "cannot lock the key directory {}", directory.native());
 }
 
 Result<> record_authorities(const path& directory, const AuthorityChain& chain) {

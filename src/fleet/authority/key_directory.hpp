@@ -6,6 +6,7 @@
 #include <string_view>
 #include <vector>
 
+#include "base/core/posix.hpp"
 #include "base/core/time.hpp"
 #include "fleet/authority/certificate_authority.hpp"
 
@@ -25,6 +26,9 @@ struct IssuedKey {
 };
 Result<std::vector<IssuedKey>> list_issued_keys(const std::filesystem::path& directory);
 
+/// Waits for the lock, which the result holds. Replacing the CA's files needs it exclusively, and appending to them
+/// needs it shared.
+Result<FileDescriptor> lock_key_directory(const std::filesystem::path& directory, bool is_exclusive);
 /// Appends to ca.crt what `chain` has beyond it.
 Result<> record_authorities(const std::filesystem::path& directory, const AuthorityChain& chain);
 /// Returns the newest CA of `chain`, whose key is next-ca.key or ca.key, as it is after a switch. Changes no file.

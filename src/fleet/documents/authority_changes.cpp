@@ -31,18 +31,21 @@ Result<> AuthorityChanges::merge_change(const fleet::SignedDocument& document, c
   const std::uint32_t index = change.index();
   if (!previous || index == 0 || change.step_case() == fleet::AuthorityChange::STEP_NOT_SET || is_obsolete(change))
     return make_error(ErrorCode::InvalidArgument, "the change for CA number {} is unknown or obsolete", index);
-  RETURN_IF_ERROR(previous->verify_change(change.has_staged_certificate() ? index - 1 : index,
-                                          as_byte_view(document.body()), as_byte_view(document.signature())));
   AuthorityChain chain = *previous;
+  const auto verify_signer = [&](std::size_t signer_index) {
+    return chain.verify_change(signer_index, as_byte_view(document.body()), as_byte_view(document.signature()));
+  };
   if (change.has_staged_certificate()) {
     const ByteView certificate = as_byte_view(change.staged_certificate());
     if (index == chain.certificates.size()) RETURN_IF_ERROR(chain.add_successor(certificate));
+    if (!verify_signer(index)) RETURN_IF_ERROR(verify_signer(index - 1));
     if (index == chain.certificates.size() || !std::ranges::equal(chain.certificates[index], certificate) ||
         !staged_indices_.insert(index).second) {
       return make_error(ErrorCode::Conflict, "the CA already has another successor; this node's newest CA is {:016x}",
                         chain.get_status().newest_id);
     }
   } else {
+    RETURN_IF_ERROR(verify_signer(index));
     chain.current_index = std::max(chain.current_index, index);
     if (change.has_retirement()) RETURN_IF_ERROR(merge_retirement(change, chain));
   }

@@ -42,7 +42,7 @@ class AuthorityChanges {
 /// Signs with a CA's key for SignaturePurpose::AuthorityChange.
 using AuthoritySigner = std::function<Bytes(ByteView message)>;
 
-/// In these, `index` is that of the new CA. Its predecessor signs the first, and the new CA the others.
+/// In these, `index` is that of the new CA, which signs them. Its predecessor can also sign the first.
 Bytes sign_staging(const AuthoritySigner& signer, std::uint32_t index, ByteView certificate);
 Bytes sign_switch(const AuthoritySigner& signer, std::uint32_t index);
 /// A node retires the earlier CAs once it has all of these documents. `kept_hashes` is not empty.

@@ -32,6 +32,15 @@ Result<fleet::DocumentBody> decode_unverified_body(ByteView document) {
   return fleet::decode_message<fleet::DocumentBody>(as_byte_view(envelope.body()));
 }
 
+std::set<NodeId> list_revocation_documents(const PolicyReplica& replica) {
+  std::set<NodeId> revoked_ids;
+  for (const auto& [sequence_number, document] : replica.get_documents()) {
+    const fleet::DocumentBody body = decode_unverified_body(document.bytes).value();
+    if (body.has_revocation()) revoked_ids.insert(body.revocation().id());
+  }
+  return revoked_ids;
+}
+
 }  // namespace
 
 Result<bool> PolicyReplica::merge_document(ByteView document) {
@@ -52,6 +61,9 @@ void PolicyReplica::merge_documents(std::span<const Bytes> documents) {
 Result<> PolicyReplica::publish_documents(std::span<const Bytes> documents) {
   PolicyReplica updated = *this;
   for (const Bytes& document : documents) RETURN_IF_ERROR(updated.merge_document(document, /*must_replace_all=*/true));
+  if (updated.authority_changes_.get_version() != authority_changes_.get_version() &&
+      !std::ranges::includes(list_revocation_documents(updated), list_revocation_documents(*this)))
+    return make_error(ErrorCode::Conflict, "the retirement would undo a revocation that has just arrived; repeat it");
   // Neighbors merge documents in this order. They must have the settings that replace a revoked key's before they lose
   // those.
   for (const Bytes& document : documents) {

@@ -2,6 +2,7 @@
 
 #include "base/wire/protobuf_bytes.hpp"
 #include "fleet/operations/deletion_guard.hpp"
+#include "fleet/operations/policy_log.hpp"
 
 namespace crossflow {
 namespace {
@@ -43,6 +44,15 @@ Result<> restore_withdrawals(std::vector<CommandRecord>& records, RecordStore& s
     record.document.clear();
   }
   return {};
+}
+
+/// Fails if the catalog has more than `known_count` CAs. The node applies them within seconds.
+Result<> check_authority_count(const SignatureVerifier& verifier, std::size_t known_count, RecordStore& store) {
+  ASSIGN_OR_RETURN(const std::vector<Bytes> documents, PolicyLog().read_documents(store));
+  PolicyReplica replica(verifier);
+  replica.merge_documents(documents);
+  if (replica.get_authority_changes().get_verifier().get_authorities()->certificates.size() == known_count) return {};
+  return make_error(ErrorCode::Unavailable, "this node has yet to apply a new CA");
 }
 
 }  // namespace
@@ -218,11 +228,18 @@ Result<> CommandTable::run_exchange(Exchange& exchange) const {
       exchange.update = std::move(update);
     });
   }));
+  const std::shared_ptr<const AuthorityChain> chain = environment_.credentials.get_authorities();
+  bool has_refusal = false;
   for (const operations::LogEntry& entry : exchange.update.entries) {
     for (const operations::StoredCommand& stored : entry.commands()) {
       Result<CommandRecord> record = decode_record(environment_.credentials, stored);
+      has_refusal |= record && record->state != static_cast<CommandState>(stored.state());
       record ? exchange.records.push_back(std::move(*record)) : exchange.update.errors.push_back(record.error());
     }
+  }
+  if (has_refusal && chain) {  // A command must not fail because this node lacks its operator's CA.
+    RETURN_IF_ERROR(access_store_(
+        std::bind_front(check_authority_count, std::cref(environment_.credentials), chain->certificates.size())));
   }
   if (exchange.update.is_complete && !exchange.records.empty())
     RETURN_IF_ERROR(access_store_(std::bind_front(restore_withdrawals, std::ref(exchange.records))));

@@ -25,6 +25,7 @@ class AuthorityReplacement {
         printer_{options.prints_json} {}
 
   Result<> run_step(std::string_view step) {
+    ASSIGN_OR_RETURN(const FileDescriptor lock, lock_key_directory(directory_, /*is_exclusive=*/true));
     ASSIGN_OR_RETURN(issued_keys_, list_issued_keys(directory_));
     ASSIGN_OR_RETURN(
         const AuthorityChain recorded,
@@ -54,6 +55,7 @@ class AuthorityReplacement {
   Result<> post_change(std::span<const Bytes> documents) {
     // The catalog's order keeps two key directories from staging different successors.
     return post_documents(client_, "/v1/fleet/policy-log", documents).map_error([](const Error& error) {
+      if (error.code == ErrorCode::Conflict) return error;
       return Error{error.code,
                    "the step is not confirmed; repeat it through a ground node with its catalog: " + error.message};
     });
@@ -68,6 +70,13 @@ class AuthorityReplacement {
     const std::uint32_t index = chain_.current_index + 1;
     if (keys.get_authority().get_chain().current_index + 1 != index)
       return make_error(ErrorCode::Conflict, "{} lacks the key of the fleet's current CA", directory_);
+    if (status.step == AuthorityStep::Staged && keys.get_authority().get_chain().certificates.size() == index &&
+        !load_newest_authority(directory_, chain_)) {
+      return make_error(ErrorCode::Conflict,
+                        "another key directory has staged CA {:016x}; continue there, or if you have no such "
+                        "directory, ca.key is stolen",
+                        status.newest_id);
+    }
     if (status.step != AuthorityStep::Staged) {
       ASSIGN_OR_RETURN(const Bytes certificate, keys.prepare_successor());
       RETURN_IF_ERROR(chain_.add_successor(certificate));
@@ -87,10 +96,14 @@ class AuthorityReplacement {
     ASSIGN_OR_RETURN(const CertificateAuthority authority, load_newest_authority(directory_, chain_));
     // A repetition only completes the files, which must not depend on the nodes.
     if (chain_.current_index < get_newest_index()) RETURN_IF_ERROR(check_nodes(/*needs_certificates=*/false));
-    RETURN_IF_ERROR(post_change(std::array{sign_switch(get_signer(authority), get_newest_index())}));
+    // If the CA was staged before the launch, ca.crt can be the only record of that.
+    RETURN_IF_ERROR(
+        post_change(std::array{sign_staging(get_signer(authority), get_newest_index(), chain_.certificates.back()),
+                               sign_switch(get_signer(authority), get_newest_index())}));
     chain_ = authority.get_chain();
     RETURN_IF_ERROR(install_authority(directory_, authority));
-    fmt::print(stderr, "crossflow: note: give the new ca.crt to tenants before a ground node gets a new certificate\n");
+    fmt::print(stderr,
+               "crossflow: note: give the new ca.crt to tenants and operators before a node gets a new certificate\n");
     return {};
   }
 
@@ -116,8 +129,15 @@ class AuthorityReplacement {
     std::ranges::move(sign_retirement(get_signer(authority), chain_.current_index, kept_hashes),
                       std::back_inserter(documents));
     ASSIGN_OR_RETURN(const auto kept_settings, keep_removed_settings(*signer, report_, replica, documents));
+    const std::string plan_chunk = client_.send_get("/v1/fleet/plan-chunks?index=0").value_or("");
     RETURN_IF_ERROR(post_change(documents));
-    chain_ = *replica.get_authority_changes().get_verifier().get_authorities();
+    const SignatureVerifier& verifier = replica.get_authority_changes().get_verifier();
+    if (has_retired_signer(verifier, as_byte_view(plan_chunk))) {
+      fmt::print(stderr,
+                 "crossflow: warning: issued/ lacks the signer of the contact plan; nodes keep its contacts until "
+                 "'crossflow plan publish'\n");
+    }
+    chain_ = *verifier.get_authorities();
     RETURN_IF_ERROR(install_authority(directory_, authority));
     RETURN_IF_ERROR(record_authorities(directory_, chain_));
     printer_.add_kept_settings(kept_settings);
@@ -144,19 +164,24 @@ class AuthorityReplacement {
       issued.emplace(identity.id, identity.name);
       if (!subject.is_operator && !is_revoked && !revoked_ids.contains(identity.id)) silent_names.insert(identity.name);
     }
+    constexpr std::string_view kCopyAdvice = "copy these certificates to issued/ID.crt";
     std::map<std::string_view, std::set<std::string>> names_by_cause;
     for (const Json& node : telemetry.at("nodes")) {
       const std::string name = mask_control_characters(format_cell(node.at("name")));
       silent_names.erase(name);
       if (node.value("ca_step", "unsupported") == "unsupported") names_by_cause["upgrade these nodes"].insert(name);
-      if (needs_certificates && !issued.contains({node.at("id"), name}))
-        names_by_cause["copy these nodes' certificates to issued/ID.crt"].insert(name);
+      if (needs_certificates && !issued.contains({node.at("id"), name})) names_by_cause[kCopyAdvice].insert(name);
+    }
+    for (const Json& revoked : report_.at("revoked")) {  // A former ground node's releases need its certificate.
+      if (needs_certificates && !issued.contains({revoked.at("id"), revoked.at("name")}))
+        names_by_cause[kCopyAdvice].insert(format_cell(revoked.at("name")));
     }
     if (!silent_names.empty()) names_by_cause["these have never reported their version"] = silent_names;
     if (names_by_cause.empty()) return {};
     std::string causes;
     for (const auto& [cause, names] : names_by_cause) causes += fmt::format("{}: {}; ", cause, fmt::join(names, " "));
-    return make_error(ErrorCode::Conflict, "this step could cut nodes off: {}or revoke them, or add --force", causes);
+    return make_error(ErrorCode::Conflict,
+                      "this step could cut nodes off or void their releases: {}or revoke them, or add --force", causes);
   }
 
   const std::string directory_;

@@ -203,6 +203,7 @@ Result<> publish_settings(const FleetOptions& options, std::span<const TenantSet
 Result<> publish_revocations(const FleetOptions& options, std::span<const std::string> subjects,
                              const std::optional<NodeIdentity>& replacement) {
   ASSIGN_OR_RETURN(const auto issued, list_issued_subjects(options.key_directory));
+  ASSIGN_OR_RETURN(const FileDescriptor lock, lock_key_directory(options.key_directory, /*is_exclusive=*/false));
   ASSIGN_OR_RETURN(const KeyDirectory keys, KeyDirectory::open(options.key_directory));
   ASSIGN_OR_RETURN(const auto signer, keys.get_authority().issue_revocation_signer());
   std::map<NodeId, std::string> revoked_names;

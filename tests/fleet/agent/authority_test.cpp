@@ -275,6 +275,46 @@ TEST(AuthorityTest, OldKeyCannotReplaceAStagedSuccessorOrTakeItsSteps) {
   EXPECT_EQ(fleet.nodes[0].agent->get_status().authority, staged);
 }
 
+TEST(AuthorityTest, ReplacementEndsOnlyTheSessionsOfAnotherSuccessor) {
+  AuthorityFleet fleet(3);
+  const std::string forged_key = fleet.first_authority.create_successor();
+  const AuthorityChain& first_chain = fleet.first_authority.get_chain();
+  const AuthorityChain forged_chain{{first_chain.certificates[0], parse_certificates_pem(forged_key)->front()}, 1};
+  const auto thief = CertificateAuthority::parse(
+      fleet.first_authority.get_certificate_pem() + forged_chain.format_additions(first_chain), forged_key);
+  ASSERT_TRUE(run_handshake(*load(thief->issue_credentials({{7, Role::Satellite, "rogue"}}).value()),
+                            *fleet.nodes[0].credentials));
+  ASSERT_TRUE(fleet.replace_authority());
+  EXPECT_EQ(fleet.nodes[0].retired_peer_ids, std::set<NodeId>{7});
+
+  ASSERT_TRUE(fleet.replace_authority());
+  fleet.install_key(2, fleet.issue_key(2));
+  ASSERT_TRUE(fleet.open_link(1, 2) && fleet.open_link(0, 1));
+  ASSERT_TRUE(fleet.wait_for_convergence());
+  EXPECT_TRUE(fleet.nodes[1].retired_peer_ids.empty());
+}
+
+TEST(AuthorityTest, CertificateOfALaterCaIsNotRetired) {
+  AuthorityFleet fleet(2);
+  ASSERT_TRUE(fleet.replace_authority() && fleet.open_link(0, 1) && fleet.wait_for_convergence());
+  fleet.disconnect_nodes(0, 1);
+  ASSERT_TRUE(fleet.replace_authority());
+  EXPECT_FALSE(fleet.nodes[1].credentials->is_retired(load(fleet.issue_key(7))->get_certificate()));
+  EXPECT_TRUE(fleet.nodes[1].credentials->is_retired(fleet.forge_key({{8, Role::Ground, "rogue"}})->get_certificate()));
+}
+
+TEST(AuthorityTest, RetirementUndoesNoConcurrentRevocation) {
+  AuthorityFleet fleet(1);
+  ASSERT_TRUE(fleet.stage_successor() && fleet.switch_to_successor());
+  const std::vector<Bytes> retirement = sign_retirement(fleet.get_signer(), 1, fleet.issued_hashes);
+  const auto revoker = fleet.first_authority.issue_revocation_signer().value();
+  ASSERT_TRUE(fleet.publish_policy(0, {sign_revocation(*revoker, {.id = 7, .name = "stolen"})}));
+  EXPECT_FALSE(fleet.publish_policy(0, retirement));
+  ASSERT_TRUE(fleet.retire_predecessors());
+  fleet.restart_node(0);
+  EXPECT_TRUE(fleet.nodes[0].credentials->is_revoked(7));
+}
+
 TEST(AuthorityTest, NodeCertificateIsNoSuccessor) {
   AuthorityFleet fleet(1);
   EXPECT_FALSE(
