@@ -65,6 +65,11 @@ void LaneScheduler::add_listener(Listener& listener) {
   listeners_.push_back(&listener);
 }
 
+void LaneScheduler::set_context(const std::shared_ptr<const ReceiveContext>& context) {
+  const Lock lock = threads_.acquire_lock();
+  context_ = context;
+}
+
 void LaneScheduler::pause_receiving() {
   Lock lock = threads_.acquire_lock();
   context_.reset();
@@ -77,10 +82,8 @@ bool LaneScheduler::may_hold_datagrams() {
   return !receives_.empty() || threads_.has_awake_thread(lock);
 }
 
-std::size_t LaneScheduler::receive_datagrams(const std::shared_ptr<const ReceiveContext>& context,
-                                             std::size_t max_batch_count, const ItemHandler& handler) {
+std::size_t LaneScheduler::receive_datagrams(std::size_t max_batch_count, const ItemHandler& handler) {
   Lock lock = threads_.acquire_lock();
-  context_ = context;
   for (Listener* listener : listeners_) listener->remaining_batch_count = max_batch_count;
   const std::size_t expected_bytes = std::exchange(step_bytes_, 0);
   const std::size_t waiting_end = delivered_count_ + receives_.size();

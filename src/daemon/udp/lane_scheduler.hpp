@@ -22,9 +22,10 @@ class LaneScheduler {
   void add_listener(Listener& listener);
   /// Calls `handler` in the order of arrival, and returns the number of datagrams from unknown senders. A single lane
   /// reads each socket until it is empty or has had `max_batch_count` batches. Other lanes go on after the call.
-  std::size_t receive_datagrams(const std::shared_ptr<const ReceiveContext>& context, std::size_t max_batch_count,
-                                const ItemHandler& handler);
-  /// No lane uses a listener from now until the next receive_datagrams().
+  std::size_t receive_datagrams(std::size_t max_batch_count, const ItemHandler& handler);
+  /// Applies to the receive jobs that start later, and ends a pause.
+  void set_context(const std::shared_ptr<const ReceiveContext>& context);
+  /// No lane uses a listener from now until the next set_context().
   void pause_receiving();
   /// True if receive_datagrams() may have work although no socket is readable.
   [[nodiscard]] bool may_hold_datagrams();

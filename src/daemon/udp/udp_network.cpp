@@ -92,7 +92,9 @@ class SocketNetwork final : public UdpNetwork, private DatagramSink, private Pac
       if (!validate_address(item.origin, item.datagram)) deliver_item(item, handler);
     };
     counters_.ignored_datagrams +=
-        lanes_.receive_datagrams(context_, kMaxReceiveCalls * std::tuple_size_v<ReceiveSlots>, std::ref(handle_item));
+        lanes_.receive_datagrams(kMaxReceiveCalls * std::tuple_size_v<ReceiveSlots>, std::ref(handle_item));
+    // Such a packet may have started a key, which the lanes need before the next step.
+    if (std::exchange(has_delivered_sealed_data_, false)) update_context(wall_clock);
     for (auto& [address, listener] : listeners_) listener.socket.flush_datagrams();
     // The handler adds ports, which must not happen during a delivery.
     for (const SocketAddress& sender : std::exchange(validated_senders_, {}))
@@ -194,6 +196,7 @@ class SocketNetwork final : public UdpNetwork, private DatagramSink, private Pac
       if (changed) changed->keys[port] = std::move(key);
     }
     if (changed) context_ = std::make_shared<const ReceiveContext>(std::move(*changed));
+    lanes_.set_context(context_);
   }
 
   void deliver_item(const ReceivedItem& item, const DatagramHandler& handler) {
@@ -205,7 +208,7 @@ class SocketNetwork final : public UdpNetwork, private DatagramSink, private Pac
     counters_.received_bytes += item.byte_count;
     const TimePoint now = TimePoint::clock::now();
     if (item.runs.empty()) {
-      port.receives_data |= is_data_packet(item.datagram);
+      if (is_data_packet(item.datagram)) port.receives_data = has_delivered_sealed_data_ = true;
       handler(index, item.datagram, origin.arrival, now);
     } else {
       decryption_target_->handle_decrypted_packets(
@@ -224,7 +227,8 @@ class SocketNetwork final : public UdpNetwork, private DatagramSink, private Pac
   SenderHandler sender_handler_;
   std::set<SocketAddress> validated_senders_;
   bool allows_roaming_ = false;
-  mutable LaneScheduler lanes_;  // Last, because its threads use the sockets.
+  bool has_delivered_sealed_data_ = false;  // In the current step.
+  mutable LaneScheduler lanes_;             // Last, because its threads use the sockets.
 };
 
 }  // namespace
