@@ -84,12 +84,31 @@ That is one run on 10 cores that other jobs also used, with about 300 runnable p
 | A node does not ask again for the documents that it has refused | 3 |
 | A retirement keeps a forged setting, or forged stream keys | 0; a separate test now fails for each |
 
+## A second reader's findings
+
+Each has a test that failed before its fix.
+
+| Defect | Fix |
+| --- | --- |
+| Concurrent `stage` commands in one key directory could replace the staged `next-ca.key` with another, so that the CA could never be replaced. It took four rounds of four commands | A step locks the directory, also against `keys revoke` |
+| After another directory or a thief had staged, `stage` reported success, and wrote that successor to `ca.crt` | It refuses a successor that is neither in `ca.crt` nor that of `next-ca.key` |
+| A ground node that had lost its state failed the waiting commands of a new CA's operator for good, because it read the command log before the policy log | Before it refuses a command, it checks that the catalog has no further CA. Ordering only the first reads would miss a running node that lags |
+| If a CA was staged before launch with a catalog that was then discarded, `switch` failed on nodes with an earlier `ca.crt`, and only the old key could repair that | The new key may also sign the staging, and `switch` publishes it |
+| A thief's own successor got a session before the staging. It had the same index as the real one, so the retirement kept that session | A node records the peer's CAs, and ends the session once they differ from its own |
+| A retirement removed a revocation that had arrived after the command's read, and a restart then forgot it | The publication is a conflict |
+| After a first retirement, a certificate of a CA that the node did not know yet counted as retired | Only a known issuer counts |
+| With a restored key directory, `retire` omitted a revoked ground node's certificate without a message, which voids its releases. It also left a thief's plan in use without one | It names both |
+
+These found nothing: 3,167 kills of the three commands at increasing delays, in four fleets that each replaced their CA seven times; two key directories that staged at once; two replacements with 1,800 certificates and 1,200 revocations,
+in which `retire` took under 3 s; and `releases verify` and `fetch` with a forged ground node's release, also with old and new `ca.crt` concatenated.
+
 ## What remains
 
-1. A staged CA cannot be withdrawn. Its own key could sign that.
+1. A staged CA cannot be withdrawn. Its own key could sign that, but whoever has it can complete the replacement instead. For a lost key, no rule tells the operator from a thief of `ca.key`.
 2. A node that has lost its documents trusts its `ca.crt` until a neighbor tells it more, as with revocations. A thief of the old key who reaches it first can give it another successor, and then only a shell helps.
    A second copy of the changes beside `rotated_key_file` would narrow that.
 3. `retire` compares the nodes with `issued/` by ID and name. Two key directories that gave one satellite the same new ID would pass; telemetry could carry a hash of the certificate.
 4. The seeded trial drives fleet agents with real certificates. `simulate-faults` and `simulate-fleets` use simulated credentials, which have no chain of CAs.
 5. An open-loop key offer carries no successors, so a station that has missed the staging refuses a satellite with a new certificate until it has a backhaul again.
-6. A new CA keeps the installation keys. Only the revocation of a ground node replaces them.
+6. A new CA keeps the installation keys and the stream keys. Only the revocation of a ground node replaces them, so a forged ground node that had the catalog keeps its reserve key until that rotates.
+7. A revocation that another key directory has published only in a partition is not signed again, so nodes forget it after the retirement, when they restart.

@@ -66,6 +66,15 @@ libFuzzer's entropy schedule took up to 23%, and is now off for them: 169 ms bec
 Since encryption, these targets had also **lost no data packet**, because they recognized only the plain packet type.
 One input of `peer_packets` never ended: a loop of `ArrivalRecorder::fill_feedback()` wrapped around if an authenticated packet's number expanded to 2^64 - 1. It now counts down.
 
+## The VAES code, and keys in replies
+
+A second reader found no defect in `vaes_gcm.cpp` or `vaes_gcm_siv.cpp`. Built by GCC and by Clang with ASan and UBSan, they agreed with OpenSSL on 196,421 messages and with libgcrypt on 40,000.
+Those had random keys, exact allocations at random alignments, random divisions into pieces, and every pair of up to 580 associated and 330 encrypted bytes. Each was refused with one changed bit.
+The standards' vectors pass under QEMU's Nehalem and Haswell, which lack VAES. That no branch or address depends on a secret was checked only by reading.
+
+Since replies carry the keys, the source of `test_station_of_a_new_fleet_gains_nothing_by_withholding_the_keys` can have them before its first file. `test_revocation_of_a_ground_node_replaces_the_installation_key` now proves
+that the installation key hides a file, and its search finds the plaintext if encryption is disabled. Together they are as strict as before.
+
 ## What remains
 
 1. A replay after the signer's revocation can return a satellite to older keys, until any honest neighbor appears.

@@ -102,8 +102,7 @@ class AuthorityReplacement {
                                sign_switch(get_signer(authority), get_newest_index())}));
     chain_ = authority.get_chain();
     RETURN_IF_ERROR(install_authority(directory_, authority));
-    fmt::print(stderr,
-               "crossflow: note: give the new ca.crt to tenants and operators before a node gets a new certificate\n");
+    fmt::print(stderr, "crossflow: note: give the new ca.crt to tenants before a ground node gets a new certificate\n");
     return {};
   }
 
