@@ -32,6 +32,7 @@ void RecordTable::update_totals(const StoredRecord& stored, int sign) {
   totals_.open_record_count += factor;
   totals_.lost_record_count += stored.is_lost ? factor : 0;
   totals_.inline_bytes += factor * record.handle.inline_bytes;
+  totals_.content_bytes += factor * stored.count_content_bytes();
   totals_.pending_index_bytes += factor * count_pending_frames(record.status) * estimate_index_frame_bytes(record);
   if (record.status.state != SpoolState::Active) return;
   if (record.removal.is_evictable) {
@@ -70,7 +71,8 @@ std::uint64_t RecordTable::count_evictable_bytes(const std::string& tenant, std:
 }
 
 std::vector<SpoolRecord> RecordTable::select_evicted_files(const std::string& tenant, std::uint8_t priority,
-                                                           std::uint64_t byte_count, bool needs_blocks) const {
+                                                           std::uint64_t byte_count,
+                                                           std::optional<std::int64_t> held_sequence) const {
   const std::lock_guard lock(mutex_);
   std::vector<const SpoolRecord*> candidates;
   std::uint64_t freed_bytes = 0;
@@ -79,7 +81,7 @@ std::vector<SpoolRecord> RecordTable::select_evicted_files(const std::string& te
     for (const auto& [is_started, sequence] : files->second.order) {
       if (freed_bytes >= byte_count) break;
       const SpoolRecord& record = records_.at(sequence).record;
-      if (!needs_blocks || (record.handle.content_file != 0 && !record.is_clone))
+      if (!held_sequence || (sequence > *held_sequence && record.handle.content_file != 0 && !record.is_clone))
         freed_bytes += candidates.emplace_back(&record)->size;
     }
   }

@@ -38,10 +38,11 @@ class RecordTable {
   /// Returns the bytes of the tenant's evictable files whose priority is below `priority`.
   [[nodiscard]] std::uint64_t count_evictable_bytes(const std::string& tenant, std::uint8_t priority) const;
   /// Returns such files that together have `byte_count` bytes and of which none is superfluous, or none at all. It
-  /// prefers the lowest priority, then files that have not started, then the oldest. With `needs_blocks`, it omits the
-  /// files whose deletion may free no block of the volume.
+  /// prefers the lowest priority, then files that have not started, then the oldest. With `held_sequence`, it omits the
+  /// files whose deletion may free no block of the volume: packed ones, clones, and those up to that sequence.
   [[nodiscard]] std::vector<SpoolRecord> select_evicted_files(const std::string& tenant, std::uint8_t priority,
-                                                              std::uint64_t byte_count, bool needs_blocks) const;
+                                                              std::uint64_t byte_count,
+                                                              std::optional<std::int64_t> held_sequence) const;
   /// Returns an index that restores the table.
   [[nodiscard]] Bytes encode_index() const;
 
@@ -51,6 +52,7 @@ class RecordTable {
     std::uint64_t open_record_count = 0;
     std::uint64_t lost_record_count = 0;
     std::uint64_t inline_bytes = 0;
+    std::uint64_t content_bytes = 0;
     /// What the index needs to resume every record and make it final.
     std::uint64_t pending_index_bytes = 0;
   };

@@ -26,11 +26,9 @@ constexpr std::uint64_t kBurstInlineFactor = 8;
 constexpr std::uint64_t kMaxBurstPackedBytes = 256 << 20;
 constexpr std::uint64_t kMaxHeldImportBytes = 16 << 20;
 
-/// The content of a lost or discarded file is gone, so it must not keep other files out.
 SpoolSpace::Amount get_charge(const StoredRecord& stored) {
-  return {.bytes = stored.is_lost || stored.record.status.is_discarded ? 0 : stored.record.size,
-          .file_count = 1,
-          .memory_bytes = stored.record.estimate_memory_bytes()};
+  return {
+      .bytes = stored.count_content_bytes(), .file_count = 1, .memory_bytes = stored.record.estimate_memory_bytes()};
 }
 
 /// Any other change is an outcome, which the ground's ledger or the damaged copy repeats after a restart.
@@ -42,6 +40,13 @@ struct FreedFile {
   SpoolHandle handle;
   SpoolSpace::Amount charge;
   bool is_final = false;  ///< Otherwise it is discarded, and keeps its entry.
+};
+
+/// The evictions whose blocks the volume has not freed. A snapshot, a hard link or an open descriptor may hold them,
+/// and those of the other files of that time too. Some file systems only free blocks late.
+struct HeldBlocks {
+  std::int64_t last_sequence = 0;          ///< No file up to it is evicted for the volume.
+  std::uint64_t freed_capacity_bytes = 0;  ///< The result of read_volume_capacity() that ends this.
 };
 
 class DiskSpool final : public Spool, private UploadTarget, private MigrationTarget {
@@ -70,7 +75,7 @@ class DiskSpool final : public Spool, private UploadTarget, private MigrationTar
     }
     if (result && health_.has_faults()) result = prune_missing_names();
     measure_volume();
-    if (!markers_.get_unindexed_records().empty()) needs_check_ = true;
+    if (!markers_.get_unindexed_records().empty() || !overdrawn_keys_.empty()) needs_check_ = true;
     health_.edit_state([&](SpoolHealth::State& state) {
       state.error = result ? std::nullopt : std::optional(result.error());
       state.has_lost_files = table_.get_totals().lost_record_count > 0;
@@ -245,10 +250,10 @@ class DiskSpool final : public Spool, private UploadTarget, private MigrationTar
   /// Durably discards files that together have `byte_count` bytes, or none. Returns their bytes. Requires
   /// update_mutex_.
   std::uint64_t evict_files(const std::string& tenant, EvictionRight right, std::uint64_t byte_count,
-                            bool needs_blocks) {
+                            std::optional<std::int64_t> held_sequence = {}) {
     std::vector<SpoolUpdate> updates;
     std::uint64_t evicted_bytes = 0;
-    for (SpoolRecord& record : table_.select_evicted_files(tenant, right.priority, byte_count, needs_blocks)) {
+    for (SpoolRecord& record : table_.select_evicted_files(tenant, right.priority, byte_count, held_sequence)) {
       record.status.discard_content(CancellationReason::Evicted);
       record.status.update_time = right.time;
       updates.push_back({record.key, record.status, record.handle.sequence});
@@ -265,26 +270,66 @@ class DiskSpool final : public Spool, private UploadTarget, private MigrationTar
     return table_.count_evictable_bytes(tenant, right.priority);
   }
 
-  /// If the evictions fail, or a client has raised those files' priority, the tenant stays above its limit.
-  void settle_overdraft(const std::string& tenant, std::uint64_t overdraft_bytes, EvictionRight right) override {
-    const std::lock_guard lock(update_mutex_);
-    const std::uint64_t evicted_bytes =
-        evict_files(tenant, right, space_.count_missing_bytes(tenant, overdraft_bytes), /*needs_blocks=*/false);
-    space_.cancel_overdraft(tenant, subtract_saturating(overdraft_bytes, evicted_bytes));
+  /// If the limit has fallen too far during the upload, the file evicts only its overdraft. If the evictions fail, or
+  /// too few evictable files remain, the tenant stays above its limit. Requires update_mutex_.
+  void evict_for_file(const SpoolRecord& record, std::uint64_t missing_bytes) {
+    const EvictionRight right{record.status.priority, record.accept_time};
+    const std::uint64_t evictable_bytes = count_evictable_bytes(record.key.tenant, right);
+    if (missing_bytes > evictable_bytes) missing_bytes = std::min(record.overdraft_bytes, evictable_bytes);
+    evict_files(record.key.tenant, right, missing_bytes);
   }
 
-  /// Reserves before it evicts, so that no other upload takes the freed blocks.
-  bool reserve_by_eviction(const std::string& tenant, std::uint64_t byte_count, std::uint64_t margin_bytes,
-                           EvictionRight right) {
-    if (count_evictable_bytes(tenant, right) == 0) return false;
+  void settle_overdraft(const SpoolRecord& record) {
     const std::lock_guard lock(update_mutex_);
-    const std::uint64_t missing_bytes =
-        subtract_saturating(byte_count + margin_bytes, volume_.get_free_bytes().value_or(0));
-    if (!volume_.reserve_bytes(byte_count, margin_bytes, missing_bytes)) return false;
-    if (evict_files(tenant, right, missing_bytes, /*needs_blocks=*/true) < missing_bytes)
-      return volume_.release_bytes(byte_count), false;
+    evict_for_file(record, space_.count_missing_bytes(record.key.tenant, record.overdraft_bytes));
+    space_.end_overdraft(record.key.tenant, record.overdraft_bytes);
+  }
+
+  /// Runs at the first check after a start, because the published quotas are unknown at the start itself.
+  void resume_evictions() {
+    for (const FileKey& key : std::exchange(overdrawn_keys_, {})) {
+      const std::optional<SpoolRecord> record = table_.find_record(key);
+      if (record && record->status.state == SpoolState::Active)
+        evict_for_file(*record, std::min(record->overdraft_bytes, space_.count_missing_bytes(key.tenant, 0)));
+    }
+  }
+
+  /// Returns the free bytes and the spool's content, whose sum an eviction keeps if it frees its blocks.
+  std::uint64_t read_volume_capacity() {
+    return file_system_.get_available_bytes(packs_.get_directory()).value_or(0) + table_.get_totals().content_bytes;
+  }
+
+  /// Requires update_mutex_.
+  void check_held_blocks() {
+    if (held_blocks_.last_sequence != 0 && read_volume_capacity() >= held_blocks_.freed_capacity_bytes)
+      held_blocks_ = {};
+  }
+
+  /// Reserves before it evicts, so that no other upload takes the freed blocks. Fails with `refusal`.
+  Result<> reserve_by_eviction(const std::string& tenant, std::uint64_t byte_count, std::uint64_t margin_bytes,
+                               EvictionRight right, Error refusal) {
+    if (count_evictable_bytes(tenant, right) == 0) return tl::make_unexpected(refusal);
+    const std::lock_guard lock(update_mutex_);
+    check_held_blocks();
+    const std::uint64_t capacity_bytes = read_volume_capacity();
+    ASSIGN_OR_RETURN(const std::uint64_t free_bytes, volume_.get_free_bytes());
+    const std::uint64_t missing_bytes = subtract_saturating(byte_count + margin_bytes, free_bytes);
+    RETURN_IF_ERROR(volume_.reserve_bytes(byte_count, margin_bytes, missing_bytes));
+    const std::uint64_t evicted_bytes = evict_files(tenant, right, missing_bytes, held_blocks_.last_sequence);
+    if (evicted_bytes < missing_bytes) {
+      volume_.release_bytes(byte_count);
+      if (held_blocks_.last_sequence != 0)
+        refusal.message +=
+            "; the last eviction has not freed its blocks, which a snapshot, a hard link or an open descriptor may "
+            "hold";
+      return tl::make_unexpected(refusal);
+    }
     reclaim_space();
-    return true;
+    // The other half allows for concurrent writes.
+    const std::uint64_t freed_capacity_bytes = subtract_saturating(capacity_bytes, evicted_bytes / 2);
+    if (evicted_bytes > 0 && read_volume_capacity() < freed_capacity_bytes)
+      held_blocks_ = {table_.allocate_sequence(), std::max(held_blocks_.freed_capacity_bytes, freed_capacity_bytes)};
+    return {};
   }
 
   Result<> open_volume() {
@@ -308,6 +353,7 @@ class DiskSpool final : public Spool, private UploadTarget, private MigrationTar
                                            recovered.rebuilt_record_count, recovered.repaired_entry_count));
     });
     unconfirmed_keys_ = std::move(recovered.unconfirmed_keys);
+    overdrawn_keys_ = std::move(recovered.overdrawn_keys);
     claim_ = std::move(claim);
     is_open_ = true;
     return {};
@@ -328,6 +374,8 @@ class DiskSpool final : public Spool, private UploadTarget, private MigrationTar
     if (has_index_error_.exchange(false)) compact_index();  // The new file avoids a bad block.
     if (const auto records = markers_.get_unindexed_records(); records.empty() || commit_to_index(records))
       markers_.remove_markers();
+    resume_evictions();
+    check_held_blocks();
     return {};
   }
 
@@ -414,7 +462,9 @@ class DiskSpool final : public Spool, private UploadTarget, private MigrationTar
     RETURN_IF_ERROR(volume_.run_with_reserve([&] { return store_files({&file, 1}); }));
     file.is_stored = true;
     space_.restore_amount(key.tenant, {.memory_bytes = file.record.estimate_memory_bytes()});
-    Result<> result = finish_confirmation({file.record}, file.marker_result);
+    Result<> result = sync_content_name(file.record, file.marker_result);
+    if (file.record.overdraft_bytes > 0) settle_overdraft(file.record);
+    result = finish_confirmation({file.record}, result);
     if (damaged) free_contents({{key, {damaged->record.handle, get_charge(*damaged), /*is_final=*/true}}});
     volume_.refill_reserve();
     const std::lock_guard lock(mutex_);
@@ -431,14 +481,17 @@ class DiskSpool final : public Spool, private UploadTarget, private MigrationTar
     RETURN_IF_ERROR(require_volume());
     const std::optional<StoredRecord> stored = table_.start_update(key);
     if (!stored) return {};
-    return finish_confirmation(*stored,
-                               volume_.run_with_reserve([&] { return packs_.rewrite_entry(stored->record.handle); }));
+    const Result<> result = volume_.run_with_reserve([&] { return packs_.rewrite_entry(stored->record.handle); });
+    return finish_confirmation(*stored, sync_content_name(stored->record, result));
   }
 
-  /// The index record comes last, so that it proves all other steps to a later start.
-  Result<> finish_confirmation(const StoredRecord& stored, const Result<>& marker_result) {
-    Result<> result = marker_result;
-    if (result && stored.record.handle.content_file != 0) result = file_system_.sync_directory(packs_.get_directory());
+  Result<> sync_content_name(const SpoolRecord& record, const Result<>& marker_result) {
+    RETURN_IF_ERROR(marker_result);
+    return record.handle.content_file == 0 ? Result<>() : file_system_.sync_directory(packs_.get_directory());
+  }
+
+  /// The index record comes last, so that it proves all other steps, including the evictions, to a later start.
+  Result<> finish_confirmation(const StoredRecord& stored, Result<> result) {
     if (result) result = commit_to_index({&stored, 1});
     const std::lock_guard lock(mutex_);
     unconfirmed_keys_.erase(stored.record.key);
@@ -609,7 +662,8 @@ class DiskSpool final : public Spool, private UploadTarget, private MigrationTar
     reclaim_space();
     prune_history(byte_count + margin_bytes);
     result = reserve_bytes();
-    if (result || reserve_by_eviction(tenant, byte_count, margin_bytes, right)) return {};
+    if (!result) result = reserve_by_eviction(tenant, byte_count, margin_bytes, right, result.error());
+    if (result) return {};
     space_.add_volume_refusal(tenant, byte_count + margin_bytes);
     needs_check_ = true;
     return result;
@@ -638,7 +692,9 @@ class DiskSpool final : public Spool, private UploadTarget, private MigrationTar
   std::atomic<bool> has_index_error_ = false;  // Since the last compaction that such an error has caused.
   PackStore packs_;
   SpoolIndex index_;
-  OutcomeMarkers markers_;  // Guarded by update_mutex_.
+  OutcomeMarkers markers_;  // Guarded by update_mutex_, as are the next two.
+  std::vector<FileKey> overdrawn_keys_;
+  HeldBlocks held_blocks_;
   HeldImports held_;
   RecordTable table_;
   SpoolSpace space_;

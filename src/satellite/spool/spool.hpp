@@ -85,6 +85,7 @@ struct SpoolRecord {
   WatchOrigin origin;
   RemovalTerms removal;
   bool is_clone = false;  ///< An evictable file may share its blocks with its original. Set by commit_file().
+  std::uint64_t overdraft_bytes = 0;  ///< Were admitted beyond the tenant's limit. Set by commit_file().
 
   [[nodiscard]] std::uint64_t count_text_bytes() const {
     return key.tenant.size() + key.file_id.size() + name.size() + product.id.size();

@@ -171,6 +171,7 @@ spool_format::Record to_message(const SpoolRecord& record) {
   if (record.origin.target_length) message.set_marker_target_length(*record.origin.target_length);
   message.set_is_evictable(record.removal.is_evictable);
   message.set_is_clone(record.is_clone);
+  message.set_overdraft_bytes(record.overdraft_bytes);
   if (record.removal.lifetime) message.set_lifetime_ns(record.removal.lifetime->count());
   if (record.removal.expiry_time) message.set_expiry_time_ns(to_nanoseconds(*record.removal.expiry_time));
   message.set_has_content_file(record.handle.content_file != 0);
@@ -199,7 +200,8 @@ SpoolRecord to_record(const spool_format::Record& message, Location location, st
           .origin = {message.watch_id(), message.first_sequence(),
                      message.has_marker_target_length() ? std::optional(message.marker_target_length()) : std::nullopt},
           .removal = removal,
-          .is_clone = message.is_clone()};
+          .is_clone = message.is_clone(),
+          .overdraft_bytes = message.overdraft_bytes()};
 }
 
 /// Makes both halves of `copies` equal to that with `intact_index`. Returns whether they differed.
@@ -353,10 +355,11 @@ std::uint64_t estimate_index_frame_bytes(const SpoolRecord& record) {
   constexpr std::uint64_t kMaxFixedBytes = 200;
   constexpr std::uint64_t kMaxFixedProductBytes = 16;
   constexpr std::uint64_t kMaxOriginBytes = 28;
-  constexpr std::uint64_t kMaxRemovalBytes = 26;
+  constexpr std::uint64_t kMaxRemovalBytes = 38;
   return kMaxFixedBytes + (record.product.id.empty() ? 0 : kMaxFixedProductBytes) +
          (record.origin.watch_id == 0 ? 0 : kMaxOriginBytes) +
-         (record.removal == RemovalTerms() ? 0 : kMaxRemovalBytes) + record.count_text_bytes();
+         (record.removal == RemovalTerms() && record.overdraft_bytes == 0 ? 0 : kMaxRemovalBytes) +
+         record.count_text_bytes();
 }
 
 std::uint64_t scan_index(ByteView bytes, const std::function<void(StoredRecord)>& visit_record) {

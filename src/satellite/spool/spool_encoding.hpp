@@ -20,6 +20,11 @@ struct StoredRecord {
   std::uint32_t status_version = 0;  ///< Of two copies of a status, that with the higher version applies.
   bool is_lost = false;              ///< Recovery did not find its description or content. This is not stored.
   bool is_started = false;           ///< See Spool::mark_started(). This is not stored.
+
+  /// The content of a lost or discarded file is gone, so it must not keep other files out.
+  [[nodiscard]] std::uint64_t count_content_bytes() const {
+    return is_lost || record.status.is_discarded ? 0 : record.size;
+  }
 };
 
 struct NewSpoolFile {

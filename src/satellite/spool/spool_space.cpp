@@ -20,6 +20,12 @@ std::uint64_t get_bytes(const TenantQuotas& tenant_bytes, const std::string& ten
   return entry == tenant_bytes.end() ? 0 : entry->second;
 }
 
+void subtract_bytes(TenantQuotas& tenant_bytes, const std::string& tenant, std::uint64_t byte_count) {
+  const auto entry = tenant_bytes.find(tenant);
+  if (entry != tenant_bytes.end() && (entry->second = subtract_saturating(entry->second, byte_count)) == 0)
+    tenant_bytes.erase(entry);
+}
+
 /// An empty spool would refuse such a file too, so its refusal says nothing about the free space.
 bool exceeds_quota(const TenantQuotas& quotas, const std::string& tenant, std::uint64_t size) {
   return quotas.contains(tenant) && std::max<std::uint64_t>(size, 1) > quotas.at(tenant);
@@ -51,7 +57,9 @@ Result<std::uint64_t> SpoolSpace::reserve_amount(const std::string& tenant, Amou
   if (unclaimed_bytes == 0) return 0;
   const std::uint64_t overdraft_bytes =
       std::min(amount.bytes, subtract_saturating(get_charged_bytes(tenant), get_max_bytes(tenant, capacity_.bytes)));
-  if (overdraft_bytes > 0) overdrafts_[tenant] += overdraft_bytes;
+  if (overdraft_bytes == 0) return 0;
+  overdrafts_[tenant] += overdraft_bytes;
+  granted_overdrafts_[tenant] += overdraft_bytes;
   return overdraft_bytes;
 }
 
@@ -101,19 +109,15 @@ std::uint64_t SpoolSpace::get_max_bytes(const std::string& tenant, std::uint64_t
 
 std::uint64_t SpoolSpace::count_missing_bytes(const std::string& tenant, std::uint64_t overdraft_bytes) const {
   const std::lock_guard lock(mutex_);
-  return subtract_saturating(get_charged_bytes(tenant) + std::min(overdraft_bytes, get_bytes(overdrafts_, tenant)),
-                             get_max_bytes(tenant, capacity_.bytes));
+  return subtract_saturating(get_charged_bytes(tenant) + get_bytes(overdrafts_, tenant) + overdraft_bytes,
+                             get_max_bytes(tenant, capacity_.bytes) + get_bytes(granted_overdrafts_, tenant));
 }
 
-void SpoolSpace::cancel_overdraft(const std::string& tenant, std::uint64_t byte_count) {
+void SpoolSpace::end_overdraft(const std::string& tenant, std::uint64_t overdraft_bytes) {
   const std::lock_guard lock(mutex_);
-  repay_overdraft(tenant, byte_count);
-}
-
-void SpoolSpace::repay_overdraft(const std::string& tenant, std::uint64_t byte_count) {
-  const auto entry = overdrafts_.find(tenant);
-  if (entry != overdrafts_.end() && (entry->second = subtract_saturating(entry->second, byte_count)) == 0)
-    overdrafts_.erase(entry);
+  subtract_bytes(granted_overdrafts_, tenant, overdraft_bytes);
+  subtract_bytes(overdrafts_, tenant,
+                 subtract_saturating(get_bytes(overdrafts_, tenant), get_bytes(granted_overdrafts_, tenant)));
 }
 
 void SpoolSpace::erase_resolved_refusals() {
@@ -185,7 +189,7 @@ void SpoolSpace::release_amount(const std::string& tenant, Amount amount) {
     usage->memory_bytes -= amount.memory_bytes;
     CROSSFLOW_CHECK(usage->file_count > 0 || usage->bytes == 0);
   }
-  repay_overdraft(tenant, amount.bytes);
+  subtract_bytes(overdrafts_, tenant, amount.bytes);
   if (entry->second == Amount{}) tenants_.erase(entry);
   CROSSFLOW_CHECK(tenants_.empty() == (total_ == Amount{}));
   erase_resolved_refusals();

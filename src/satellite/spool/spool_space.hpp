@@ -26,10 +26,10 @@ class SpoolSpace {
   /// to count. Each later release of the tenant repays its overdrafts first.
   Result<std::uint64_t> reserve_amount(const std::string& tenant, Amount amount, std::uint64_t old_size = 0,
                                        std::uint64_t replaced_bytes = 0, std::uint64_t evictable_bytes = 0);
-  /// Returns the bytes that must be evicted for the file that has `overdraft_bytes`.
+  /// Returns the bytes that must be evicted for the upload that has `overdraft_bytes`, even if all others fail.
   [[nodiscard]] std::uint64_t count_missing_bytes(const std::string& tenant, std::uint64_t overdraft_bytes) const;
-  /// Ends the part of an overdraft that no eviction has repaid.
-  void cancel_overdraft(const std::string& tenant, std::uint64_t byte_count);
+  /// Call it once for each overdraft, after its evictions or after the release of its upload.
+  void end_overdraft(const std::string& tenant, std::uint64_t overdraft_bytes);
   /// See Spool::reserve_memory().
   Result<std::shared_ptr<void>> reserve_memory(const std::string& tenant, std::uint64_t byte_count);
   /// Counts what is already accepted, whatever the limits are now.
@@ -54,7 +54,6 @@ class SpoolSpace {
   /// Returns what the other tenants have reserved and do not use.
   [[nodiscard]] std::uint64_t count_reserved_bytes(const std::string& tenant) const;
   [[nodiscard]] std::uint64_t get_max_bytes(const std::string& tenant, std::uint64_t capacity_bytes) const;
-  void repay_overdraft(const std::string& tenant, std::uint64_t byte_count);
   void add_amount(const std::string& tenant, Amount amount);
   void erase_resolved_refusals();
 
@@ -65,7 +64,8 @@ class SpoolSpace {
   std::map<std::string, Amount> tenants_;
   TenantQuotas quotas_;
   TenantQuotas reserves_;
-  TenantQuotas overdrafts_;                 // Without zeros. None exceeds its tenant's bytes.
+  TenantQuotas granted_overdrafts_;         // Of the running uploads, without zeros.
+  TenantQuotas overdrafts_;                 // The part of those that is not repaid. None exceeds its tenant's bytes.
   std::map<std::string, Amount> refusals_;  // Each tenant's latest refused file, until it would fit.
   std::map<std::string, std::uint64_t> volume_refusals_;
   std::uint64_t volume_capacity_bytes_ = UINT64_MAX;

@@ -34,6 +34,7 @@ class UploadWriter final : public SpoolWriter {
     // If this fails, the next start removes the file.
     if (content_file_ != 0 && spool_.file_system.remove_path(get_partial_path())) spool_.volume.refill_reserve();
     spool_.space.release_amount(tenant_, {.bytes = reserved_bytes_, .file_count = 1});
+    spool_.space.end_overdraft(tenant_, overdraft_bytes_);
   }
 
   void allow_replacement(std::int64_t sequence) override { replaced_sequence_ = sequence; }
@@ -92,12 +93,11 @@ class UploadWriter final : public SpoolWriter {
       RETURN_IF_ERROR(spool_.target.explain_error(file_->sync_data()));
     }
     record.handle.content_file = content_file_;
-    right_.time = record.accept_time;
+    record.overdraft_bytes = overdraft_bytes_;
     record.is_clone = record.removal.is_evictable && is_imported_ && moved_file_ == nullptr;
     NewSpoolFile file{std::move(record), to_bytes(manifest), std::move(buffer_), [this] { return move_content(); }};
     auto commit = spool_.target.commit_upload(file, replaced_sequence_);
     is_committed_ = file.is_stored;
-    if (is_committed_ && overdraft_bytes_ > 0) spool_.target.settle_overdraft(tenant_, overdraft_bytes_, right_);
     if (!commit && commit.error().code == ErrorCode::NotFound && moved_file_ == nullptr) {
       // The missing path is the spool's, not the client's, so a retry can succeed.
       return make_error(ErrorCode::Unavailable, "the upload was removed from the spool: {}", commit.error().message);
@@ -193,7 +193,7 @@ class UploadWriter final : public SpoolWriter {
   std::uint64_t content_file_ = 0;
   std::optional<std::int64_t> replaced_sequence_;
   const std::uint64_t replaced_bytes_;
-  EvictionRight right_;
+  const EvictionRight right_;
   std::uint64_t overdraft_bytes_;
   const bool is_size_known_;
   const std::uint64_t memory_bytes_;

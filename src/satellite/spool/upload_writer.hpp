@@ -16,14 +16,12 @@ class UploadTarget {
   virtual Result<> reserve_volume_space(const std::string& tenant, std::uint64_t byte_count, bool keeps_margin,
                                         EvictionRight right) = 0;
   [[nodiscard]] virtual std::uint64_t count_evictable_bytes(const std::string& tenant, EvictionRight right) const = 0;
-  /// Evicts what a stored file still needs. See SpoolSpace::reserve_amount().
-  virtual void settle_overdraft(const std::string& tenant, std::uint64_t overdraft_bytes, EvictionRight right) = 0;
   /// Returns the `result` of an access to the volume, or Unavailable if it has failed with the whole volume.
   virtual Result<> explain_error(Result<> result) = 0;
   /// Returns whether a file of `size` bytes that is committed now belongs into a shared pack.
   [[nodiscard]] virtual bool should_inline(std::uint64_t size) const = 0;
   /// A content file is synced, and still has kPartialSuffix. If file.is_stored is set, its record has taken over the
-  /// reserved file and bytes.
+  /// reserved file and bytes, and its overdraft has ended.
   virtual Result<SpoolCommit> commit_upload(NewSpoolFile& file, std::optional<std::int64_t> replaced_sequence) = 0;
 };
 

@@ -17,7 +17,7 @@ Result<> check_same_file(const SpoolRecord& known, const SpoolRecord& submitted)
   // The client would take the answer for a promise to keep the file. A watch repeats a file under its new settings.
   if (known.status.state == SpoolState::Active && submitted.origin.watch_id == 0 &&
       (known.removal.is_evictable > submitted.removal.is_evictable ||
-       known.removal.has_expiry() > submitted.removal.has_expiry())) {
+       (known.removal.has_expiry() && format_expiry(known.removal) != format_expiry(submitted.removal)))) {
     return make_error(ErrorCode::Conflict,
                       "file ID '{}' of tenant '{}' is already spooled as evictable or with an expiry; repeat those "
                       "options, or use another file ID",

@@ -1,5 +1,6 @@
 // Evictions and reserves. The spool has 10 MB, of which a lone tenant may use 9 MB.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "satellite/spool/volume_space.hpp"
 #include "tests/satellite/spool/spool_fixture.hpp"
@@ -143,6 +144,47 @@ TEST_F(EvictionTest, DeliveryDuringAnUploadMakesItsEvictionUnnecessary) {
   EXPECT_THAT(list_evicted_ids(), IsEmpty());
 }
 
+TEST_F(EvictionTest, CommitEvictsNothingForAnotherUploadThatThenFails) {
+  fill_spool();
+  const SubmittedFile file{"alert", kMegabyte, kUrgent};
+  const auto writer = require_value(start_file(file));
+  require_value(set_spool_state(*spool, {"acme", "5"}, SpoolState::Acknowledged));
+  auto abandoned_writer = require_value(start_file({"abandoned", kMegabyte, kUrgent}));
+  require_value(commit_file(*writer, file));
+  abandoned_writer.reset();
+  EXPECT_THAT(list_evicted_ids(), IsEmpty());
+  EXPECT_THAT(submit_file({"bulk", 1}), StartsWith("no_space"));
+}
+
+TEST_F(EvictionTest, EvictsAlthoughAnotherTenantHasLoweredTheLimitDuringTheUpload) {
+  fill_spool();
+  const SubmittedFile file{"alert", 9 * kMegabyte, kUrgent};
+  const auto writer = require_value(start_file(file));
+  ASSERT_EQ(submit_file({"foreign", 900'000, kBulk, false, "other"}), "ok");
+  require_value(commit_file(*writer, file));
+  EXPECT_EQ(spool->get_usage().used_bytes, 9'900'000);
+}
+
+TEST_F(EvictionTest, StartEvictsNothingForACompletedFileAlthoughTheLimitIsLower) {
+  fill_spool();
+  ASSERT_EQ(submit_file({"alert", kMegabyte, kUrgent}), "ok");
+  settings.capacity_bytes /= 2;
+  require_value(restart_process());
+  require_value(spool->recover_state());
+  EXPECT_THAT(list_evicted_ids(), ElementsAre("0"));
+}
+
+// Expected to fail: an overdraft is a number of bytes, and names no files.
+TEST_F(EvictionTest, UrgentUploadLeavesAConcurrentOneItsEvictableFiles) {
+  ASSERT_EQ(submit_file({"normal", 5 * kMegabyte, kNormal, true}), "ok");
+  fill_spool(4);
+  const SubmittedFile file{"scene", 4 * kMegabyte, kNormal};
+  const auto writer = require_value(start_file(file));
+  ASSERT_EQ(submit_file({"alert", 4 * kMegabyte, kUrgent}), "ok");
+  require_value(commit_file(*writer, file));
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(spool->get_usage().used_bytes, 9 * kMegabyte), "used_bytes");
+}
+
 TEST_F(EvictionTest, RepeatedSubmissionEvictsNothing) {
   ASSERT_EQ(submit_file({"alert", kMegabyte, kUrgent}), "ok");
   require_value(set_spool_state(*spool, {"acme", "alert"}, SpoolState::Acknowledged));
@@ -163,7 +205,7 @@ TEST_F(EvictionTest, OnlyAnAcknowledgementOverrulesAnEviction) {
   EXPECT_EQ(spool->get_usage().used_bytes, 9 * kMegabyte);
 }
 
-TEST_F(EvictionTest, PowerLossAtAnyOperationEvictsOnlyForAStoredFile) {
+TEST_F(EvictionTest, PowerLossAtAnyOperationEvictsExactlyIfTheFileIsStored) {
   settings.capacity_bytes = 2'300'000;
   require_value(restart_process());
   fill_spool(2);
@@ -182,8 +224,9 @@ TEST_F(EvictionTest, PowerLossAtAnyOperationEvictsOnlyForAStoredFile) {
     result = submit_file({"alert", 500'000, kUrgent});
     process->set_operation_hook({});
     require_value(restart_process());
-    const std::vector<std::string> evicted_ids = list_evicted_ids();
-    EXPECT_TRUE(evicted_ids.empty() || require_value(spool->find_record({"acme", "alert"}))) << operation_count;
+    if (spool->needs_check()) require_value(spool->recover_state());
+    EXPECT_EQ(list_evicted_ids().size(), require_value(spool->find_record({"acme", "alert"})) ? 1 : 0)
+        << operation_count;
     EXPECT_THAT(spool->list_faults(), IsEmpty()) << operation_count;
   }
   EXPECT_EQ(result, "ok");

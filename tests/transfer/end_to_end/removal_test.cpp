@@ -91,6 +91,13 @@ TEST_F(RemovalTest, RepetitionWithoutTheTermsIsAConflict) {
   EXPECT_EQ(network_.try_submit_file(file).error().code, ErrorCode::Conflict);
 }
 
+TEST_F(RemovalTest, RepetitionWithAnotherExpiryIsAConflict) {
+  TestFile file = network_.submit_file({.removal = {.lifetime = 1h}});
+  EXPECT_TRUE(network_.try_submit_file(file));
+  file.removal = {.lifetime = 48h};
+  EXPECT_FALSE(network_.try_submit_file(file));
+}
+
 TEST_F(RemovalTest, LifetimeIgnoresTheWallClockAndStartsAgainAfterARestart) {
   set_contact(false);
   const TestFile file = network_.submit_file({.removal = {.lifetime = 10s}});
