@@ -19,7 +19,7 @@ void append_elements(std::vector<Element>& target, std::vector<Element>& source)
 
 void append_observations(RunObservations& target, RunObservations& source) {
   auto& [submissions, decodes, releases, outcomes, violations, resources, traffic, staging, reports, user_progress,
-         crashes, user_files, user_uploads, changed_limits, decode_intervals, host_samples] = source;
+         crashes, user_files, user_uploads, changed_limits, decode_intervals, host_samples, removed_rows] = source;
   append_elements(target.submissions, submissions);
   append_elements(target.decodes, decodes);
   append_elements(target.releases, releases);
@@ -34,6 +34,7 @@ void append_observations(RunObservations& target, RunObservations& source) {
   append_elements(target.user_files, user_files);
   append_elements(target.user_uploads, user_uploads);
   append_elements(target.changed_limits, changed_limits);
+  append_elements(target.removed_rows, removed_rows);
   append_elements(target.decode_intervals, decode_intervals);
   append_elements(target.host_samples, host_samples);
 }

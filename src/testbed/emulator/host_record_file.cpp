@@ -59,7 +59,7 @@ constexpr std::size_t kOptionalMemberCount<UserProgress> = 1;
 template <>
 constexpr std::size_t kOptionalMemberCount<ObservedOutcome> = 1;
 template <>
-constexpr std::size_t kOptionalMemberCount<RunObservations> = 5;
+constexpr std::size_t kOptionalMemberCount<RunObservations> = 6;
 
 template <typename Type>
 void decode_members(const nlohmann::json& input, auto&... members) {
@@ -93,7 +93,7 @@ CROSSFLOW_DEFINE_JSON_ARRAY(HostSample, host_index, time_s, total_cpu_s, disk_bu
 CROSSFLOW_DEFINE_JSON_ARRAY(StagingSample, time_s, staging_bytes)
 CROSSFLOW_DEFINE_JSON_ARRAY(RunObservations, submissions, decodes, releases, outcomes, violations, resources, traffic,
                             staging, reports, user_progress, crashes, user_files, user_uploads, changed_limits,
-                            decode_intervals, host_samples)
+                            decode_intervals, host_samples, removed_rows)
 CROSSFLOW_DEFINE_JSON_ARRAY(ScenarioOverrides, scale, duration_s, drain_s, seed)
 CROSSFLOW_DEFINE_JSON_ARRAY(ProtocolOptions, routing, coding, generation_size, round_period, poll_interval, path_count)
 CROSSFLOW_DEFINE_JSON_ARRAY(HostRecord, scenario_fingerprint, overrides, protocol, start_time_s, host_count, host_index,

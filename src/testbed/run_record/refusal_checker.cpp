@@ -287,7 +287,7 @@ std::vector<Admission> list_admissions(const Scenario& scenario, const RunObserv
     // The record does not show when a cancelled or lost copy left, and a repetition may have replaced a lost one.
     const std::optional<double> released_s = deliveries[file.second].released_s;
     // An evicted or expired file can leave its spool before its release.
-    const bool is_certain = released_s && scenario.transfers[file.second].removal == RemovalTerms() &&
+    const bool is_certain = released_s && std::ranges::count(observations.removed_rows, file.second) == 0 &&
                             deliveries[(*first)->row].acknowledged_s &&
                             std::all_of(std::next(first), attempts.end(), [&](const ObservedSubmission* attempt) {
                               return attempt->start_s > *released_s;

@@ -175,6 +175,7 @@ struct RunObservations {
   std::vector<ChangedLimits> changed_limits;
   std::vector<DecodeInterval> decode_intervals;
   std::vector<HostSample> host_samples;
+  std::vector<RowIndex> removed_rows;  ///< The original rows that a spool has evicted or expired.
 };
 
 }  // namespace crossflow

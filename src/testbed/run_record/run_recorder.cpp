@@ -90,6 +90,11 @@ void RunRecorder::record_outcome(ObservedOutcome outcome) {
   observations_.outcomes.push_back(std::move(outcome));
 }
 
+void RunRecorder::record_removal(RowIndex row) {
+  const std::lock_guard lock(mutex_);
+  observations_.removed_rows.push_back(row);
+}
+
 void RunRecorder::record_violation(Promise promise, std::string message) {
   const std::lock_guard lock(mutex_);
   observations_.violations.push_back({promise, std::move(message)});

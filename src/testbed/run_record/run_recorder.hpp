@@ -34,6 +34,7 @@ class RunRecorder {
   void record_release(ObservedRelease release);
   /// An acknowledgement covers the duplicates of its row, and may be recorded more than once.
   void record_outcome(ObservedOutcome outcome);
+  void record_removal(RowIndex row);
   void record_violation(Promise promise, std::string message);
 
   /// Call it for each node every get_sample_interval_s(), before an exit, and at the end of the run. `report.identity`

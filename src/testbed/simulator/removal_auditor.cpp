@@ -13,22 +13,43 @@ void RemovalAuditor::add_attempt(const ObservedSubmission& attempt) {
   double& start_s = start_times_s_.try_emplace(row, attempt.start_s).first->second;
   start_s = std::min(start_s, attempt.start_s);
   end_times_s_[row] = attempt.end_s;
+  if (attempt.reason == kTerminationReason) interrupted_rows_.insert(row);
+}
+
+void RemovalAuditor::undo_removals(NodeIndex node, const SpooledCopies& copies) {
+  restored_nodes_.insert(node);
+  std::erase_if(removed_rows_, [&](RowIndex row) {
+    const bool is_kept = copies.contains(row) && copies.at(row) >= CopyState::Evicted;
+    if (environment_.scenario.transfers[row].node != node || is_kept) return false;
+    undone_rows_.insert(row);
+    return true;
+  });
+  // The old disk can also have a removal that a later restore had undone.
+  for (const auto& [row, state] : copies) {
+    if (state >= CopyState::Evicted && is_undone(row)) removed_rows_.insert(row);
+  }
 }
 
 void RemovalAuditor::audit_copies(const SpooledCopies& copies, const SimulatedClient& client, TimePoint now) {
   for (const auto& [row, state] : copies) {
     if (state < CopyState::Evicted || !removed_rows_.insert(row).second) continue;
-    if (state == CopyState::Evicted && !may_evict(row, client, now))
+    environment_.recorder.record_removal(row);
+    if (state == CopyState::Evicted && !may_evict(row, copies, client, now))
       report_violation(row, "is evicted, but is not evictable for any file that is being submitted", now);
     if (state == CopyState::Expired && !may_expire(row, now))
       report_violation(row, "is expired, but has not reached an expiry", now);
   }
 }
 
-bool RemovalAuditor::may_evict(RowIndex row, const SimulatedClient& client, TimePoint now) const {
+bool RemovalAuditor::may_evict(RowIndex row, const SpooledCopies& copies, const SimulatedClient& client,
+                               TimePoint now) const {
   std::set<RowIndex> submitted_rows = client.list_uploading_rows();
   for (const auto& [other_row, end_s] : end_times_s_) {
     if (end_s == to_run_seconds(now)) submitted_rows.insert(other_row);
+  }
+  // The next start completes the evictions of a file that a crash has left in the spool.
+  for (const RowIndex other_row : interrupted_rows_) {
+    if (copies.contains(other_row)) submitted_rows.insert(other_row);
   }
   const ScenarioTransfer& evicted = environment_.scenario.transfers[row];
   return evicted.removal.is_evictable && std::ranges::any_of(submitted_rows, [&](RowIndex other_row) {
@@ -45,9 +66,9 @@ bool RemovalAuditor::may_expire(RowIndex row, TimePoint now) const {
 }
 
 void RemovalAuditor::audit_outcome(RowIndex row, const TransferStatus& status, TimePoint now) {
-  if (!is_removed(row)) report_violation(row, "has an outcome that its spool never had", now);
-  if (!checks_catalog_) return;
+  if (!is_removed(row) && !is_undone(row)) report_violation(row, "has an outcome that its spool never had", now);
   const Scenario& scenario = environment_.scenario;
+  if (restored_nodes_.contains(scenario.transfers[row].node)) return;
   const auto rows = environment_.catalog->get_database().read_rows(
       {"SELECT 1 FROM files WHERE tenant = $1 AND file_id = $2 AND outcome = 'cancel' AND reason = $3 AND name = $4"
        " AND size = $5 AND satellite = $6 AND release_time > 0",

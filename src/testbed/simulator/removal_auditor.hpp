@@ -16,21 +16,25 @@ class RemovalAuditor {
   void audit_copies(const SpooledCopies& copies, const SimulatedClient& client, TimePoint now);
   /// Call it when a client learns that its file is evicted or expired.
   void audit_outcome(RowIndex row, const TransferStatus& status, TimePoint now);
-  /// After a restart on an old disk, the catalog may have the outcome of the state that was undone.
-  void allow_earlier_outcomes() { checks_catalog_ = false; }
+  /// Forgets the removals that the `copies` of an old disk undo. The catalog may keep the outcomes of the undone state.
+  void undo_removals(NodeIndex node, const SpooledCopies& copies);
 
   [[nodiscard]] bool is_removed(RowIndex row) const { return removed_rows_.contains(row); }
+  [[nodiscard]] bool is_undone(RowIndex row) const { return undone_rows_.contains(row); }
 
  private:
-  [[nodiscard]] bool may_evict(RowIndex row, const SimulatedClient& client, TimePoint now) const;
+  [[nodiscard]] bool may_evict(RowIndex row, const SpooledCopies& copies, const SimulatedClient& client,
+                               TimePoint now) const;
   [[nodiscard]] bool may_expire(RowIndex row, TimePoint now) const;
   void report_violation(RowIndex row, std::string_view problem, TimePoint now);
 
   HostEnvironment environment_;
-  bool checks_catalog_ = true;
+  std::set<NodeIndex> restored_nodes_;
   std::map<RowIndex, double> start_times_s_;  // Of the first attempt that was not refused.
   std::map<RowIndex, double> end_times_s_;    // Of the latest such attempt.
+  std::set<RowIndex> interrupted_rows_;       // A crash has ended an attempt.
   std::set<RowIndex> removed_rows_;
+  std::set<RowIndex> undone_rows_;
 };
 
 }  // namespace crossflow

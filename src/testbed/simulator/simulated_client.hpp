@@ -12,6 +12,8 @@
 
 namespace crossflow {
 
+inline constexpr const char* kTerminationReason = "the process terminated";
+
 class SatelliteNode;
 struct AcceptedFile;
 

@@ -76,8 +76,8 @@ void SourceAuditor::allow_silent_loss(RowIndex row, double time_s) {
 }
 
 void SourceAuditor::on_old_disk(NodeIndex node) {
-  removals_.allow_earlier_outcomes();
   const SpooledCopies copies = list_copies(node, /*compares_content=*/false);
+  removals_.undo_removals(node, copies);
   for (const RowIndex unfinished_row : unfinished_rows_) {
     const RowIndex row = scenario_.get_original_row(unfinished_row);
     if (scenario_.transfers[row].node == node && !copies.contains(row)) reverted_rows_.insert(row);
@@ -119,15 +119,15 @@ void SourceAuditor::handle_outcome(const ClientOutcome& outcome, TimePoint now) 
 
 bool SourceAuditor::is_explained(RowIndex row, const std::optional<TransferStatus>& status) const {
   if (!status) {
-    const bool may_be_final =
-        is_cancel_requested(row) || removals_.is_removed(row) || store_.is_released(scenario_.get_file_key(row));
+    const bool may_be_final = is_cancel_requested(row) || removals_.is_removed(row) || removals_.is_undone(row) ||
+                              store_.is_released(scenario_.get_file_key(row));
     return reverted_rows_.contains(row) ||
            (may_be_final && nodes_without_history_.contains(scenario_.transfers[row].node));
   }
   // An old disk does not record a cancellation, so the ground's record of it is then a conflict.
   return status->state == TransferState::Failed
              ? damaged_rows_.contains(row)
-             : is_cancel_requested(row) || (status->state == TransferState::Conflict && removals_.is_removed(row));
+             : is_cancel_requested(row) || (status->state == TransferState::Conflict && removals_.is_undone(row));
 }
 
 bool SourceAuditor::is_cancel_requested(RowIndex row) const {

@@ -54,15 +54,15 @@ TEST_F(HostRecordFileTest, KeepsWhatUsersHaveDone) {
 }
 
 TEST_F(HostRecordFileTest, ReadsTheShorterArraysOfEarlierVersions) {
-  const HostRecord record = require_value(read_truncated_record({{"/1/15", 5}, {"/1/15/9/0", 1}}));
+  const HostRecord record = require_value(read_truncated_record({{"/1/15", 6}, {"/1/15/9/0", 1}}));
   EXPECT_EQ(record.observations.violations.size(), 1);
   EXPECT_EQ(record.observations.user_progress.at(0).decoded_bytes, 5);
-  EXPECT_TRUE(require_value(read_truncated_record({{"/1/15", 4}})).has_unlogged_users);
+  EXPECT_TRUE(require_value(read_truncated_record({{"/1/15", 5}})).has_unlogged_users);
 }
 
 TEST_F(HostRecordFileTest, RefusesEveryOtherShortArray) {
   for (const auto& [pointer, count] : std::initializer_list<std::pair<const char*, std::size_t>>{
-           {"/1", 1}, {"/1", 16}, {"/1/15", 6}, {"/1/15", 16}, {"/1/15/0/0", 3}, {"/1/15/9/0", 2}}) {
+           {"/1", 1}, {"/1", 16}, {"/1/15", 7}, {"/1/15", 17}, {"/1/15/0/0", 3}, {"/1/15/9/0", 2}}) {
     EXPECT_FALSE(read_truncated_record({{pointer, count}}).has_value()) << pointer << " without " << count;
   }
 }
