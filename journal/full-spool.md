@@ -32,10 +32,9 @@ when it rewrites a record in the index, so such a file stays unmarked after the 
 | Overdraw at admission, and evict after the commit (chosen) | One number for each tenant |
 
 An upload may exceed the limit by as many bytes as its tenant has evictable at lower priorities, less the other uploads' overdrafts.
-Other tenants do not count those bytes. Each delivery repays the overdraft first, so it can make the eviction unnecessary. A crash
-between the commit and the eviction leaves the tenant above its limit until files drain, as does a client that raises the candidates'
-priority meanwhile, or a concurrent upload of higher priority that takes the only eligible files. Refusing at the commit instead would
-break the rule that a file of known size is refused before it is read.
+Other tenants do not count those bytes. Each delivery repays the overdraft first, so it can make the eviction unnecessary. A client that
+raises the candidates' priority meanwhile, or a concurrent upload of higher priority that takes the only eligible files, leaves the tenant
+above its limit until files drain. Refusing at the commit instead would break the rule that a file of known size is refused before it is read.
 
 A full volume has nothing to overdraw, so there the eviction comes first and needs a declared size. It skips packed and reflinked
 files, whose deletion may free no block. My first version let a stream evict at its start if the volume's margin was already in use.
@@ -76,7 +75,8 @@ node state, and ran only this second trial on each of the seeds 300000 to 303999
 | Planted defect | Failing seeds of 300 |
 | --- | --- |
 | `evicted-unmarked-file` | 85 |
-| `evicted-equal-priority` | 59 |
+| `evicted-equal-priority` | 53 |
+| `omitted-eviction` | 30 |
 | `unrecorded-eviction` | 66 |
 | `expiry-by-one-clock` | 20 |
 | `removal-overrules-release` | 50 |
@@ -86,13 +86,40 @@ On real processes, eight clients overloaded a spool of 30 MB for 30 s with files
 satellite was killed six times. In two runs, the 7,839 accepted files ended as 2,634 acknowledged, 4,754 evicted and 451 expired, each as in
 the catalog and as its terms allowed. The highest sampled usage was 31.2 MB, and the spool ended empty.
 
+## A second reading
+
+It found no way to remove an unmarked file, another tenant's or one of equal priority, and none to two outcomes. It found these defects, each now a test.
+
+| Defect | Correction |
+| --- | --- |
+| Where a deletion frees no block, each retry evicted more | See below |
+| After a crash between commit and eviction, the spool stayed overfull, which refuses every tenant | The description records the overdraft, and the index record follows the evictions. A start that rebuilds such a record evicts the lesser of that and the present excess. It waits for the first check, after 10 s, because the published quotas arrive after the spool opens |
+| If another tenant's file lowered the default limit during an upload, the evictable files no longer sufficed, so none was evicted: 18.9 MB in a spool of 10 MB | The file then evicts its overdraft |
+| A commit whose overdraft a delivery had repaid evicted for another upload, which could still fail | The granted overdrafts are counted apart from the unrepaid ones |
+| A repetition with `--expire 48h` succeeded for a file that was spooled with `1h` | It is a conflict |
+
+| Option for blocks that stay in use | Verdict |
+| --- | --- |
+| Check each file's link count | It misses snapshots and open descriptors |
+| Evict one file, and refuse unless its blocks are free | XFS, Btrfs and ZFS can free blocks after the unlink returns, so a good volume would lose a file and refuse the new one |
+| Trust one eviction, and make no other among the files of that time until it shows (chosen) | One eviction can be in vain for each start, and for each set of newer files |
+
+An eviction shows if the free bytes plus the spool's content have fallen by less than half of it. Free bytes alone would not do, because the new
+file uses them. Another program's growth in that interval looks like a snapshot, which refuses files but deletes none.
+
+With SIGKILL at each of nine sync and unlink calls of a submission, under a published quota, the restarted satellite had evicted exactly if it had the new file.
+
+The check of excessive acceptances had exempted every marked file, so a spool that never evicted passed it (`omitted-eviction`). It now exempts only
+files that were removed. A removed file may end as `conflict` only if an old disk has undone its removal, and such a file must be intact
+again. An old disk suspends the comparison with the catalog only for its own node. The checker newly allows the evictions that complete a crashed submission.
+
 ## What remains
 
-1. A second reader for `SpoolSpace`'s overdrafts and `SpoolUpdater::report_evictions()`.
-2. The removal trial has no lost store or catalog, and no reserves. Its checker does not require that an eviction was necessary, or that a
-   possible one happened; `EvictionTest` does.
-3. An eviction frees only bytes. Its record counts against the limits of files and memory until the ground confirms it.
-4. On a volume with snapshots, an eviction frees no block, and each retry of the new file can evict more.
-5. A watch's marker is sent even if its files were evicted, and the rest of a product stays. Evicting whole products would waste less downlink.
-6. `fleet send` and sidecars cannot set the terms, and no command changes them after the acceptance.
+1. The removal trial has no lost store or catalog, and no reserves. Its checker does not require that an eviction was necessary; `EvictionTest` does.
+2. An eviction frees only bytes. Its record counts against the limits of files and memory until the ground confirms it.
+3. A watch's marker is sent even if its files were evicted. `MarkerDependencies` knows only a hash of the marker's directory, which is enough to delay
+   a marker but not to delete one. The rest of a product stays too; evicting whole products would waste less downlink.
+4. Overdrafts name no files, so concurrent uploads of two priorities can leave a tenant above its limit (docs/known-issues.md).
+5. A second crash within 10 s of the start forgets the interrupted evictions, and a restart forgets that a volume holds blocks.
+6. The operations page's form cannot set the terms, and no command changes them after the acceptance.
 7. A satellite with only receive-only passes never learns the ground's time, so only durations expire there.

@@ -2,6 +2,7 @@
 
 import json
 import os
+import shutil
 import signal
 import subprocess
 import sys
@@ -19,7 +20,7 @@ from fleet_operator import Operator
 from local_fleet import LAST_RELEASE_BINARY, REPOSITORY, TENANT, TIMEOUT_S, LocalFleet, Node, run_crossflow, wait_until
 from operations_page import serve_page
 from unix_users import needs_mounts
-from watching import list_transfers, start_watch, wait_for_names, wait_for_watch, write_and_rename
+from watching import list_transfers, start_watch, wait_for_entries, wait_for_names, wait_for_watch, write_and_rename
 
 EVICTABLE = "--priority", "bulk", "--evictable"
 
@@ -99,23 +100,29 @@ def test_stream_evicts_only_if_it_ends_and_fits(fleet: LocalFleet) -> None:
     assert get_states(source) == {"kept": "queued", "old": "cancelling", "stream": "queued"}
 
 
-@needs_mounts
-def test_full_volume_evicts_only_for_a_file_of_known_size_that_then_fits(fleet: LocalFleet) -> None:
+def start_on_volume(fleet: LocalFleet, mount_arguments: str = "-t tmpfs -o size=48m volume") -> tuple[Node, Path]:
+    """Returns the source, and the path of its private volume."""
     source = fleet.add_chain()
     volume = fleet.directory / "volume"
     volume.mkdir()
     source.socket_path = fleet.directory / "api.sock"
     source.settings |= {"state_directory": volume / "state", "api": {"socket": source.socket_path}}
-    script = 'mount -t tmpfs -o size=48m volume "$0"; exec "$@"'
+    script = f'mount {mount_arguments} "$0"; exec "$@"'
     source.command_prefix = ["unshare", "--mount", "sh", "-ec", script, str(volume)]
     source.start()
+    assert source.process
+    return source, Path(f"/proc/{source.process.pid}/root{volume}")
+
+
+@needs_mounts
+def test_full_volume_evicts_only_for_a_file_of_known_size_that_then_fits(fleet: LocalFleet) -> None:
+    source, volume = start_on_volume(fleet)
     send_file(fleet, "kept", 9_000_000)
     for file_id in "old", "new":
         send_file(fleet, file_id, 9_000_000, *EVICTABLE)
     assert "volume is full" in send_file(fleet, "huge", 25_000_000, exit_code=3).stderr
     source.send_files("--exec", "--", "head", "-c", "8000000", "/dev/zero", exit_code=3)
-    assert source.process
-    foreign_path = Path(f"/proc/{source.process.pid}/root{volume}/foreign")
+    foreign_path = volume / "foreign"
     foreign_path.write_bytes(bytes(8_000_000))
     source.send_files("--exec", "--", "echo", exit_code=3)
     foreign_path.unlink()
@@ -124,6 +131,43 @@ def test_full_volume_evicts_only_for_a_file_of_known_size_that_then_fits(fleet: 
     fleet.start_nodes()
     expected = dict.fromkeys(("kept", "new", "alert"), "acknowledged") | {"old": "evicted"}
     wait_until(lambda: get_states(source) == expected)
+
+
+@needs_mounts
+def test_retries_evict_nothing_until_the_last_eviction_has_freed_its_blocks(fleet: LocalFleet) -> None:
+    source, volume = start_on_volume(fleet)
+    for index in range(9):
+        send_file(fleet, f"bulk-{index}", 3_000_000, *EVICTABLE)
+    (volume / "foreign").write_bytes(bytes(3_000_000))
+    subprocess.run(["cp", "-al", volume / "state/spool/content", volume / "snapshot"], check=True)
+
+    def count_evictions() -> int:
+        return list(get_states(source).values()).count("cancelling")
+
+    send_file(fleet, "first", 4_000_000)  # It fits into the volume's margin.
+    eviction_count = count_evictions()
+    assert eviction_count > 0
+    for _ in range(3):
+        assert "a snapshot" in send_file(fleet, "second", 8_000_000, exit_code=3).stderr
+    assert count_evictions() == eviction_count
+    shutil.rmtree(volume / "snapshot")
+    send_file(fleet, "second", 8_000_000)
+    assert count_evictions() > eviction_count
+
+
+@needs_mounts
+@pytest.mark.skipif(not shutil.which("mkfs.xfs"), reason="needs xfsprogs")
+def test_volume_that_frees_blocks_late_evicts_for_each_file(fleet: LocalFleet) -> None:
+    image = fleet.directory / "image"
+    subprocess.run(["mkfs.xfs", "-q", "-d", f"file,name={image},size=300m"], check=True)
+    source, volume = start_on_volume(fleet, f"-o loop {image}")
+    for index in range(4):
+        send_file(fleet, f"bulk-{index}", 9_000_000, *EVICTABLE)
+    with open(volume / "foreign", "wb") as foreign:
+        os.posix_fallocate(foreign.fileno(), 0, shutil.disk_usage(volume).free - 23_000_000)
+    for index in range(3):
+        send_file(fleet, f"alert-{index}", 9_000_000, "--retry")
+    assert list(get_states(source).values()).count("cancelling") == 3
 
 
 def test_duration_expires_without_contact_and_a_wrong_clock_expires_nothing(fleet: LocalFleet) -> None:
@@ -213,7 +257,51 @@ def test_watch_marks_its_files_and_does_not_submit_an_evicted_one_again(fleet: L
     assert (directory / "scene.tif").exists()
 
     source.settings["watch"][0]["expire"] = format_time(60)
-    assert "a duration" in run_crossflow("node", "--check", "--config", source.write_configuration(), exit_code=2).stderr
+    result = run_crossflow("node", "--check", "--config", source.write_configuration(), exit_code=2)
+    assert "a duration" in result.stderr
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the spool does not know which files a marker lists")
+def test_marker_of_an_evicted_file_is_not_delivered(fleet: LocalFleet) -> None:
+    source, directory = start_watch(fleet, "marker", priority="bulk", evictable=True)
+    source.stop()
+    source.settings["spool_bytes"] = 10_000_000
+    source.start()
+    (directory / "scene.tif").write_bytes(bytes(8_000_000))
+    (directory / "scene.tif.done").write_text("finished")
+    wait_for_names(source, 2)
+    send_file(fleet, "alert", 2_000_000)
+    fleet.start_nodes()
+    wait_until(lambda: set(get_states(source).values()) <= {"acknowledged", "evicted"})
+    assert not list(fleet.store_directory.glob(f"{TENANT}/*/scene.tif.done"))
+
+
+def test_sidecar_overrides_each_term_of_its_watch(fleet: LocalFleet) -> None:
+    source, directory = start_watch(fleet, sidecar=".json", evictable=True, expire="1h")
+    sidecars = {"kept": {"evictable": False}, "long": {"expire": "2d"}, "default": {}}
+    sidecars |= {"unitless": {"expire": 48}, "text": {"evictable": "false"}}
+    for name, sidecar in sidecars.items():
+        write_and_rename(directory / f"{name}.json", json.dumps(sidecar).encode())
+        write_and_rename(directory / name, b"x")
+    wait_for_names(source, 3)
+    reasons = wait_for_entries(source, "waiting", ["unitless", "text"])
+    assert "with the unit" in reasons["unitless"] and "a boolean named evictable" in reasons["text"]
+    terms = {transfer["name"]: (transfer["is_evictable"], transfer["expire"]) for transfer in list_transfers(source)}
+    assert terms == {"kept": (False, "1h"), "long": (True, "2d"), "default": (True, "1h")}
+
+
+def test_fleet_send_sets_the_terms(fleet: LocalFleet) -> None:
+    source = add_source(fleet)
+    path = fleet.directory / "archive/scene.tif"
+    path.parent.mkdir()
+    path.write_text("scene")
+    source.settings |= {"transmit_start": 4e9, "operations": {"send_directories": [str(path.parent)]}}
+    fleet.start_nodes()
+    operator = Operator(fleet)
+    assert "unit" in operator.run_command("send", "source", path, "-t", TENANT, "--expire", "48", exit_code=2).stderr
+    operator.run_command("send", "source", path, "-t", TENANT, "--evictable", "--expire", "48h")
+    (transfer,) = list_transfers(source)
+    assert (transfer["is_evictable"], transfer["expire"]) == (True, "2d")
 
 
 def test_published_reserve_keeps_space_for_its_tenant(fleet: LocalFleet) -> None:

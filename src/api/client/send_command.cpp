@@ -55,10 +55,7 @@ Result<SubmitRequest> make_common_request(const std::string& tenant, const SendO
   SubmitRequest request{.tenant = tenant};
   ASSIGN_OR_RETURN(request.priority, parse_priority(options.priority));
   if (options.deadline) RETURN_IF_ERROR(set_deadline(*options.deadline, request));
-  if (options.expiry) {
-    ASSIGN_OR_RETURN(request.removal, parse_expiry(*options.expiry));
-  }
-  request.removal.is_evictable = options.is_evictable;
+  ASSIGN_OR_RETURN(request.removal, parse_removal_terms(options.is_evictable, options.expiry));
   for (const std::string& entry : options.metadata) {
     const std::size_t separator = entry.find('=');
     if (separator == 0 || separator == std::string::npos) {

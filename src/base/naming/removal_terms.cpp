@@ -24,6 +24,12 @@ Result<RemovalTerms> parse_expiry(const std::string& text) {
                     text);
 }
 
+Result<RemovalTerms> parse_removal_terms(bool is_evictable, const std::optional<std::string>& expiry) {
+  ASSIGN_OR_RETURN(RemovalTerms terms, expiry ? parse_expiry(*expiry) : RemovalTerms());
+  terms.is_evictable = is_evictable;
+  return terms;
+}
+
 std::string format_expiry(const RemovalTerms& terms) {
   for (const auto& [name, unit] : kUnits) {
     if (terms.lifetime && *terms.lifetime % unit == 0s) return fmt::format("{}{}", *terms.lifetime / unit, name);

@@ -19,6 +19,7 @@ struct RemovalTerms {
 
 /// Parses a duration such as "48h", or an RFC 3339 time.
 Result<RemovalTerms> parse_expiry(const std::string& text);
+Result<RemovalTerms> parse_removal_terms(bool is_evictable, const std::optional<std::string>& expiry);
 /// The inverse of parse_expiry(). Returns an empty string without an expiry.
 std::string format_expiry(const RemovalTerms& terms);
 

@@ -328,8 +328,10 @@ Result<> send_remote_file(const FleetActionOptions& options) {
       return make_error(ErrorCode::InvalidArgument, "--file-id equals --replaces, but a file ID is released only once");
     metadata[kReplacedIdKey] = options.replaced_file_id;
   }
-  ASSIGN_OR_RETURN(const commands::Command command, make_send_command(options.path, {options.tenant, options.file_id},
-                                                                      options.priority, metadata, options.name));
+  ASSIGN_OR_RETURN(const RemovalTerms removal, parse_removal_terms(options.is_evictable, options.expiry));
+  ASSIGN_OR_RETURN(const commands::Command command,
+                   make_send_command(options.path, {options.tenant, options.file_id}, options.priority, metadata,
+                                     options.name, removal));
   return run_command(options, options.node, command);
 }
 

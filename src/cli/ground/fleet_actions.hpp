@@ -18,6 +18,8 @@ struct FleetActionOptions {
   std::string transfer;  ///< TENANT/FILE_ID.
   bool selects_product = false;
   std::string priority = "normal";
+  bool is_evictable = false;
+  std::optional<std::string> expiry;
 
   std::string state;
   std::string contained_text;

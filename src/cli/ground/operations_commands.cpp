@@ -131,6 +131,8 @@ void add_node_changes(const FleetCommandTable& table) {
   send.add_option("--replaces", options.replaced_file_id,
                   "The ID of a lost or cancelled file that this one stands for");
   send.add_option("--priority", options.priority, "bulk, normal or urgent")->capture_default_str();
+  send.add_flag("--evictable", options.is_evictable, "Let a full spool delete it for a file of higher priority");
+  send.add_option("--expire", options.expiry, "Delete it if undelivered after a duration such as 48h, or at a time");
 
   CLI::App& logs = table.add_signed_command("logs", "Fetch the latest lines of a satellite's log", fetch_remote_logs);
   table.add_node_argument(logs);

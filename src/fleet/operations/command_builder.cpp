@@ -31,14 +31,17 @@ Result<commands::Command> make_transfer_command(const std::string& change, const
 }
 
 Result<commands::Command> make_send_command(const std::string& path, const FileKey& key, const std::string& priority,
-                                            const std::map<std::string, std::string>& metadata,
-                                            const std::string& name) {
+                                            const std::map<std::string, std::string>& metadata, const std::string& name,
+                                            const RemovalTerms& removal) {
   RETURN_IF_ERROR(parse_priority(priority));
   RETURN_IF_ERROR(validate_tenant_name(key.tenant));
   commands::Command command;
-  commands::SendFile& request =
-      metadata.empty() && name.empty() ? *command.mutable_send_file() : *command.mutable_send_annotated_file();
+  commands::SendFile& request = metadata.empty() && name.empty() && removal == RemovalTerms()
+                                    ? *command.mutable_send_file()
+                                    : *command.mutable_send_annotated_file();
   request.set_name(name);
+  request.set_is_evictable(removal.is_evictable);
+  request.set_expiry(format_expiry(removal));
   for (const auto& [entry_key, value] : metadata) {
     commands::SendFile::MetadataEntry& entry = *request.add_metadata();
     entry.set_key(entry_key);

@@ -6,6 +6,7 @@
 #include <span>
 
 #include "base/naming/names.hpp"
+#include "base/naming/removal_terms.hpp"
 #include "fleet/commands/commands.pb.h"
 
 namespace crossflow {
@@ -16,7 +17,7 @@ Result<commands::Command> make_transfer_command(const std::string& change, const
 /// An empty `key.file_id` selects the command's ID.
 Result<commands::Command> make_send_command(const std::string& path, const FileKey& key, const std::string& priority,
                                             const std::map<std::string, std::string>& metadata = {},
-                                            const std::string& name = "");
+                                            const std::string& name = "", const RemovalTerms& removal = {});
 commands::Command make_logs_command(const std::string& min_level, std::uint32_t line_count);
 /// Each of `assignments` is KEY=VALUE.
 Result<commands::Command> make_settings_command(std::span<const std::string> assignments,

@@ -163,6 +163,9 @@ Result<std::string> run_send_action(const CommandResources& resources, const Com
   const std::string id = request.file_id().empty() ? format_short_hash(command.id) : request.file_id();
   SubmitRequest submission{.tenant = request.tenant(), .file_id = id, .name = request.name()};
   ASSIGN_OR_RETURN(submission.priority, parse_priority(request.priority()));
+  ASSIGN_OR_RETURN(submission.removal,
+                   parse_removal_terms(request.is_evictable(),
+                                       request.expiry().empty() ? std::nullopt : std::optional(request.expiry())));
   for (const auto& entry : request.metadata()) submission.metadata[entry.key()] = entry.value();
   if (std::error_code error; !std::filesystem::is_directory(request.path(), error))
     return send_file(resources, request.path(), submission);

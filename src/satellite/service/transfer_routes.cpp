@@ -42,12 +42,10 @@ Result<HttpResponse> submit_file(TransferService& service, ProtectedFiles& prote
       return make_error(ErrorCode::InvalidArgument, "deadline and deadline_s exclude each other");
     ASSIGN_OR_RETURN(submission.deadline, parse_deadline_time("deadline", *time, WallTime::clock::now()));
   }
-  if (const std::optional<std::string> expiry = request.find_parameter("expire")) {
-    ASSIGN_OR_RETURN(submission.removal, parse_expiry(*expiry));
-  }
   static constexpr std::string_view kBooleanNames[] = {"false", "true"};
-  ASSIGN_OR_RETURN(submission.removal.is_evictable,
+  ASSIGN_OR_RETURN(const bool is_evictable,
                    parse_enum<bool>("evictable", kBooleanNames, request.find_parameter("evictable").value_or("false")));
+  ASSIGN_OR_RETURN(submission.removal, parse_removal_terms(is_evictable, request.find_parameter("expire")));
   for (const auto& [name, value] : request.query) {
     if (name.starts_with(kMetadataParameterPrefix))
       submission.metadata[name.substr(kMetadataParameterPrefix.size())] = value;

@@ -63,12 +63,17 @@ Result<Sidecar> parse_sidecar(const std::string& text) {
       }
     } else if (key == "priority") {
       ASSIGN_OR_RETURN(sidecar.priority, get_text(key, value).and_then(parse_priority));
+    } else if (key == "evictable" && value.is_boolean()) {
+      sidecar.is_evictable = value.get<bool>();
+    } else if (key == "expire") {
+      ASSIGN_OR_RETURN(sidecar.expiry, get_text(key, value).and_then(parse_expiry));
     } else if (key == "product" || key == "product_file_count") {
       ASSIGN_OR_RETURN(sidecar.metadata[key == "product" ? kProductIdKey : kProductFileCountKey], get_text(key, value));
     } else {
-      return make_error(
-          ErrorCode::InvalidArgument,
-          "it has the key {:?}; expected priority, product, product_file_count, or an object named metadata", key);
+      return make_error(ErrorCode::InvalidArgument,
+                        "it has the key {:?}; expected priority, expire, product, product_file_count, a boolean named "
+                        "evictable, or an object named metadata",
+                        key);
     }
   }
   return sidecar;

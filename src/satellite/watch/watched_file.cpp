@@ -41,6 +41,8 @@ class Submission {
   Result<WatchOutcome> run() {
     if (const std::optional<Sidecar>& sidecar = file_.sidecar) {
       request_.priority = sidecar->priority.value_or(request_.priority);
+      request_.removal = sidecar->expiry.value_or(settings_.removal);
+      request_.removal.is_evictable = sidecar->is_evictable.value_or(settings_.removal.is_evictable);
       request_.metadata.insert(sidecar->metadata.begin(), sidecar->metadata.end());
     }
     if (const Result<> finished = guard_.check_finished(); !finished) {

@@ -39,6 +39,8 @@ struct CompletionStatement {
 struct Sidecar {
   FileVersion version;
   std::optional<Priority> priority;
+  std::optional<bool> is_evictable;
+  std::optional<RemovalTerms> expiry;
   FileMetadata metadata;
   // A submission sets these.
   bool is_used = false;  ///< The spool has accepted its file.
