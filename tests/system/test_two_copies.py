@@ -8,12 +8,11 @@ import signal
 import subprocess
 import threading
 from collections import Counter
-from contextlib import nullcontext
+from contextlib import nullcontext, suppress
 from pathlib import Path
 
 import pytest
 from local_fleet import BINARY, TENANT, run_crossflow, wait_until
-from minio_server import BUCKET
 from postgres_server import PostgresServer
 from test_bucket_restore import list_keys, minio
 from test_catalog_recovery import Site, make_content
@@ -42,7 +41,8 @@ def list_locations(fleet, store):
 
 def take_files(directory):
     """Returns their contents."""
-    paths = [path for path in directory.rglob("*") if path.is_file() and "/." not in str(path.relative_to(directory.parent))]
+    paths = [path for path in directory.rglob("*")
+             if path.is_file() and "/." not in str(path.relative_to(directory.parent))]
     contents = sorted(path.read_text() for path in paths)
     for path in paths:
         path.unlink()
@@ -60,7 +60,7 @@ def start_pair(fleet, *file_ids):
     ground = start_chain(fleet)
     assert "store add" in run_store_command(ground, "copies", "2", exit_code=6).stderr
     stores = [fleet.store_directory, add_directory(fleet, ground, "added")]
-    assert run_store_command(ground, "copies", "2").stdout == "New files of the fleet get 2 copies\n"
+    assert run_store_command(ground, "copies", "2").stdout.startswith("New files of the fleet get 2 copies. The nodes")
     (stores[1] / TENANT).write_text("")  # No file can be published there.
     for file_id in file_ids:
         send_file(fleet, file_id, "--wait")
@@ -187,6 +187,39 @@ def test_readers_use_the_copy_and_a_delivery_removes_both(fleet, fault):
     assert list_lost_ids(ground) == set()
 
 
+@pytest.mark.parametrize("database", ["sqlite", "postgres"])
+def test_earlier_files_get_their_copies_and_a_reader_has_a_damaged_one_replaced(fleet, database):
+    with PostgresServer() if database == "postgres" else nullcontext() as server:
+        site = Site(fleet, server and server.uri)
+        ground = site.grounds[0]
+        fleet.start_nodes()
+        for file_id in "kept", "taken":
+            send_file(fleet, file_id, "--wait")
+        locations = dict(list_locations(fleet, site.stores[0]))
+        shutil.rmtree(locations["taken"].parent)
+        assert "earlier files" in run_store_command(ground, "copies", "2").stdout
+
+        def read_copies():
+            with suppress(FileNotFoundError):
+                return [path.read_bytes() for store in site.stores for path in list_copies(store)]
+
+        def verify_file():
+            arguments = "verify", "--ca", "keys/ca.crt", "--tenant", TENANT, "kept"
+            return run_releases(fleet, site.stores[0], *arguments).stderr
+
+        wait_until(lambda: read_copies() == [b"kept"] and get_degraded_count(ground) == 0)
+        wait_until(lambda: "copies" in ground.send_request("GET", "/v1/releases").text)
+        [copy] = [path for store in site.stores for path in list_copies(store)]
+        copy.write_bytes(b"kepT")
+        assert "warning: the copy" in verify_file()
+        wait_until(lambda: read_copies() == [b"kept"] and verify_file() == "")
+        locations["kept"].write_bytes(b"Kept")
+        assert "using its copy" in verify_file()
+        wait_until(lambda: read_copies() == [b"kept"] * 2 and verify_file() == "")
+        assert dict(list_locations(fleet, site.stores[0]))["kept"].read_bytes() == b"kept"
+        assert list_lost_ids(ground) == set()
+
+
 def test_catalog_is_rebuilt_from_the_store_that_survives(fleet):
     ground, stores = start_pair(fleet, "delivered")
     (fleet.directory / "inbox").mkdir()
@@ -221,7 +254,7 @@ def test_large_file_has_a_copy_in_a_bucket_and_is_repaired_from_it(fleet, minio)
     path = fleet.directory / "large"
     path.write_bytes(os.urandom(20 << 20))
     file_ids = []
-    while not list_released_ids(added) or not list_copies(added):
+    while not list_released_ids(added) or not any(copy.name.startswith("large") for copy in list_copies(added)):
         file_ids.append(f"large-{len(file_ids)}")
         run_crossflow("send", path, "--tenant", TENANT, "--file-id", file_ids[-1], "--wait", "--socket",
                       fleet.nodes["source"].socket_path)
@@ -229,15 +262,26 @@ def test_large_file_has_a_copy_in_a_bucket_and_is_repaired_from_it(fleet, minio)
     destroy_store(added)
     third = add_directory(fleet, ground, "third")
     run_store_command(ground, "retire", "1", "--lost")
-    wait_until(lambda: len(list_copies(third)) == len(file_ids) and get_degraded_count(ground) == 0)
-    assert all(copy.read_bytes() == path.read_bytes() for copy in list_copies(third))
+    wait_until(lambda: len(list_copies(third)) == 1 + len(file_ids) and get_degraded_count(ground) == 0)
+    assert [copy.read_bytes() for copy in list_copies(third)] == [path.read_bytes()] * len(file_ids) + [b"single"]
     run_releases(fleet, third, "verify", "--ca", "keys/ca.crt", env=os.environ | minio.client_environment)
     assert list_lost_ids(ground) == set()
 
 
 @needs_root
-def test_tenant_fetches_the_files_of_a_lost_store_from_its_private_copies(fleet):
-    ground, stores = start_pair(fleet, "scene")
+@pytest.mark.parametrize("loss", ["retired", "replaced"])
+def test_tenant_fetches_the_files_of_a_lost_store_from_its_private_copies(fleet, loss):
+    ground, stores = start_pair(fleet)
+    lost_index = 0 if loss == "retired" else 1  # The other store has the tenant's log.
+    lost, stores[1] = stores[lost_index], stores[1 - lost_index]
+    (stores[1] / TENANT).write_text("")
+    send_file(fleet, "scene", "--wait")
+    (stores[1] / TENANT).unlink()
+    source = fleet.nodes["source"]
+    filler_count = 128 if loss == "replaced" else 0  # A new epoch alone exports only the log's last page again.
+    for number in range(filler_count):
+        assert source.send_request("POST", f"/v1/transfers?tenant={TENANT}&file_id={number}", b"filler").status == 201
+    wait_until(lambda: source.get_report()["sender"]["acknowledged_files"] == 1 + filler_count)
     fleet.directory.chmod(0o755)
     shutil.copy(BINARY, fleet.directory)
     shutil.copy(fleet.directory / "keys/ca.crt", fleet.directory)
@@ -249,11 +293,19 @@ def test_tenant_fetches_the_files_of_a_lost_store_from_its_private_copies(fleet)
         return subprocess.run(command, shell=True, cwd=fleet.directory / "home", capture_output=True, user=USER_ID,
                               group=USER_ID, extra_groups=group_ids).returncode
 
-    destroy_store(stores[0])
-    run_store_command(ground, "retire", "0", "--lost")
-    command = f"../{BINARY.name} releases fetch --store ../added --tenant {TENANT} --ca ../ca.crt --output ."
+    if loss == "replaced":
+        wait_until(lambda: (stores[1] / ".crossflow/log" / TENANT / "head").exists())
+    destroy_store(lost)
+    if loss == "replaced":
+        lost.mkdir()
+        run_store_command(ground, "adopt", "--create")
+        grant_access(fleet, lost)
+    else:
+        run_store_command(ground, "retire", "0", "--lost")
+    store = stores[1].relative_to(fleet.directory)
+    command = f"../{BINARY.name} releases fetch --store ../{store} --tenant {TENANT} --ca ../ca.crt --output . scene"
     wait_until(lambda: run_as_user(command, group_id) == 0, interval_s=0.2)
     assert take_files(fleet.directory / "home") == ["scene"]
-    [copy] = list_copies(stores[1])
+    [copy] = [path for path in list_copies(stores[1]) if path.name.startswith("scene")]
     assert run_as_user(f"cat {copy}") != 0 and run_as_user(f"rm -f {copy}", group_id) != 0
     assert copy.parent.stat().st_mode & 0o007 == 0

@@ -99,10 +99,11 @@ Result<std::string> set_copy_count(const StoreOptions& options) {
   ASSIGN_OR_RETURN(std::string response, HttpClient(options.fleet.socket_path, kTimeout).send_post(target));
   if (options.fleet.prints_json) return response;
   const std::string& count = options.copy_count;
-  return fmt::format("New files of {} get {}\n", options.tenant.value_or("the fleet"),
+  return fmt::format("New files of {} get {}{}\n", options.tenant.value_or("the fleet"),
                      count == "default" ? "the fleet's number of copies"
                      : count == "1"     ? "1 copy"
-                                        : count + " copies");
+                                        : count + " copies",
+                     count == "2" ? ". The nodes also copy the earlier files; 'crossflow store show' counts them" : "");
 }
 
 /// Prints the lost files if `prints_files`, and what is unknown in any case. Returns the number of files.
@@ -209,8 +210,7 @@ void add_store_commands(CLI::App& app, int& exit_code) {
       add_command("retire", "Stop new files to a store, and retire it once it is empty", retire_store);
   retire->add_option("index", options->index, "The store's number in 'show'")->required();
   retire->add_flag("--lost", options->is_lost, "Give up the files of a store that is gone for good");
-  CLI::App* const copies =
-      add_command("copies", "Set in how many stores each new file is before its receipt", set_copy_count);
+  CLI::App* const copies = add_command("copies", "Set in how many stores each file is kept", set_copy_count);
   copies->add_option("count", options->copy_count, "1 or 2; 'default' lets a tenant follow the fleet again")
       ->required();
   copies->add_option("--tenant", options->tenant, "Only for this tenant");

@@ -214,7 +214,8 @@ Result<LedgerRecord> CatalogStore::confirm_record(const CatalogState& state, con
   ASSIGN_OR_RETURN(FileRow file, parse_row(row));
   LedgerRecord& record = file.record;
   ASSIGN_OR_RETURN(const bool is_proven, prove_release(state, file, row, /*may_write=*/true));
-  if (may_be_same_file(record.key, key) || !is_proven) RETURN_IF_ERROR(check_copies(file, row, is_proven));
+  if (!is_proven || (may_be_same_file(record.key, key) && state.needs_second_copy(key.file.tenant)))
+    RETURN_IF_ERROR(check_copies(file, row, is_proven));
   record.lacks_publication = !is_proven;
   // A cancellation by an operator has no manifest hash.
   const bool is_operator = key.manifest_hash == Digest{};
@@ -250,8 +251,10 @@ Result<CopyReport> CatalogStore::repair_copies(WallTime now) {
     file.is_missing = file.lacks_original;  // A copy proves nothing about the original.
     return prove_release(*state, file, rows[0], /*may_write=*/true);
   };
+  ASSIGN_OR_RETURN(const bool has_unmarked_files, mark_single_files(database_, *state, now));
   ASSIGN_OR_RETURN(CopyReport report,
                    CopyRepair(database_, guard_, selector_, *state, prove_file, now).check_due_files());
+  report.has_more |= has_unmarked_files;
   // The count reads every degraded file, so it may take only a tenth of a repair's time.
   if (const TimePoint start_time = catalog_settings_.read_clock(); start_time >= next_count_time_.load()) {
     ASSIGN_OR_RETURN(degraded_file_count_, count_degraded_files(database_, guard_.get_report().list_failed_stores()));

@@ -98,20 +98,23 @@ Result<CopyReport> CopyRepair::check_due_files() {
 
 auto CopyRepair::acquire_due_files() -> Result<std::vector<DueFile>> {
   static const std::string kFileQuery = fmt::format(
-      "SELECT {}, claim_number, file_number, copy_id, entry_number FROM {} LEFT JOIN sessions"
+      "SELECT {}, claim_number, file_number, copy_id, entry_number,"
+      " EXISTS (SELECT 1 FROM missing_files WHERE missing_files.file_number = files.file_number)"
+      " FROM {} LEFT JOIN sessions"
       " ON sessions.session_id = files.session_id WHERE {} AND outcome <> 'lost'",
       kFileColumns, kFileTables, kHasKey);
   static const std::string kCopyQuery = fmt::format(
       "SELECT attempt_id, copies.store_id, claim_number, copies.state, sessions.state = 'closed', session_id, copy_id,"
-      " absence_time FROM copies LEFT JOIN sessions USING (session_id) WHERE {} ORDER BY attempt_id",
-      kHasKey);
+      " absence_time, session_id / {} < (SELECT loss_epoch FROM catalog_state), scrub_time FROM copies"
+      " LEFT JOIN sessions USING (session_id) WHERE {} ORDER BY attempt_id",
+      std::uint64_t{1} << kSessionSequenceBits, kHasKey);
   const std::int64_t now = encode_stored_time(now_);
   ASSIGN_OR_RETURN(
       const auto due_rows,
-      database_.read_rows({"SELECT tenant, file_id, CASE WHEN state = 'stored' AND due_time > 0 THEN 0 ELSE"
-                           " (SELECT size FROM files WHERE files.tenant = copies.tenant AND files.file_id ="
-                           " copies.file_id AND outcome <> 'lost') END FROM copies WHERE due_time IS NOT NULL"
-                           " AND due_time <= $1 ORDER BY due_time LIMIT $2",
+      database_.read_rows({"SELECT tenant, file_id, CASE WHEN state = 'stored' AND due_time > 0 AND scrub_time > $1"
+                           " THEN 0 ELSE (SELECT size FROM files WHERE files.tenant = copies.tenant"
+                           " AND files.file_id = copies.file_id AND outcome <> 'lost') END FROM copies"
+                           " WHERE due_time IS NOT NULL AND due_time <= $1 ORDER BY due_time LIMIT $2",
                            {now, kPageRowCount}}));
   std::set<FileKey> keys;
   std::uint64_t byte_count = 0;
@@ -144,10 +147,14 @@ auto CopyRepair::acquire_due_files() -> Result<std::vector<DueFile>> {
       file.file_number = file_rows[0][kFileColumnCount + 1];
       file.copy_id = file_rows[0][kFileColumnCount + 2].get_text();
       file.is_confirmed = file_rows[0][kFileColumnCount + 3] == 0;
+      file.is_in_missing_files = file_rows[0][kFileColumnCount + 4].get_integer() != 0;
     }
     for (const SqlRow& row : copy_rows) {
-      Copy copy{row[0].get_text(),         row[1].get_unsigned(), row[2].get_unsigned(), row[3].get_text(),
-                row[4].get_integer() != 0, row[5].get_unsigned(), row[6].get_text(),     row[7].get_integer()};
+      Copy copy{row[0].get_text(), row[1].get_unsigned(),     row[2].get_unsigned(),
+                row[3].get_text(), row[4].get_integer() != 0, row[5].get_unsigned(),
+                row[6].get_text(), row[7].get_integer(),      row[8].get_integer() != 0};
+      // A repair reads its source anyway, and must not wait for other hashes.
+      file.needs_scrub |= row[9] == 0 || (copy.state == "stored" && row[9].get_integer() <= now);
       if (copy.store_index >= state_.stores.size() || file.proposal.record.store_index >= state_.stores.size())
         return make_error(ErrorCode::Unavailable, "the stores have changed");
       // A journaled copy stays until its file ID is decided, because a recovery could still let it win.
@@ -171,25 +178,42 @@ std::string CopyRepair::get_original_path(const DueFile& file) const {
   return get_store(record.store_index).get_release_path({file.key, record.attempt_id}, record.release->name);
 }
 
-auto CopyRepair::probe_object(std::size_t store_index, const std::string& path, std::uint64_t size)
+auto CopyRepair::probe_object(std::size_t store_index, const std::string& path, const DueFile& file)
     -> Result<Presence> {
   if (!state_.stores[store_index].is_in_service()) return Presence::Absent;
   RETURN_IF_ERROR(copy_ids_[store_index]);
-  const auto stored_size = get_store(store_index).open_release(path).and_then(&File::get_size);
-  if (stored_size) return *stored_size == size ? Presence::Intact : Presence::Damaged;
+  const ReleaseInfo& release = *file.proposal.record.release;
+  const auto stored_size =
+      get_store(store_index).open_release(path).and_then([&](const std::unique_ptr<File>& content) {
+        return file.needs_scrub ? verify_content(*content, release).map([&] { return release.size; })
+                                : content->get_size();
+      });
+  if (stored_size) return *stored_size == release.size ? Presence::Intact : Presence::Damaged;
   if (stored_size.error().code == ErrorCode::NotFound) return Presence::Absent;
   if (stored_size.error().code == ErrorCode::Corrupt) return Presence::Damaged;
   return tl::make_unexpected(stored_size.error());
 }
 
 Result<> CopyRepair::inspect_file(DueFile& file) {
-  if (file.copies.empty()) return {};
   const LedgerRecord& record = file.proposal.record;
-  file.is_taken = !record.release || std::ranges::count(file.copies, "removed", &Copy::state) > 0;
+  if (!file.copies.empty() && file.copies[0].state == "single") {
+    const bool is_needed =
+        file.copies.size() == 1 && !file.row->lacks_original && state_.needs_second_copy(file.key.tenant);
+    ASSIGN_OR_RETURN(const Presence presence,
+                     is_needed ? probe_object(record.store_index, get_original_path(file), file) : Presence::Absent);
+    // Without a copy, the repair has nothing to decide about an absent file.
+    if (presence != Presence::Intact) {
+      file.garbage.push_back(std::move(file.copies[0]));
+      file.copies.erase(file.copies.begin());
+    }
+  }
+  if (file.copies.empty()) return {};
+  // A delivery or an operator has confirmed a file that was listed at its copy, whatever its own store holds.
+  file.is_taken = !record.release || (file.is_confirmed && file.is_in_missing_files) ||
+                  std::ranges::count(file.copies, "removed", &Copy::state) > 0;
   if (file.is_taken) return {};
   if (!file.row->lacks_original) {
-    ASSIGN_OR_RETURN(const Presence presence,
-                     probe_object(record.store_index, get_original_path(file), record.release->size));
+    ASSIGN_OR_RETURN(const Presence presence, probe_object(record.store_index, get_original_path(file), file));
     // A restored store can lack a file that nobody has taken. A proof in this copy of it also covers a later absence.
     const bool needs_proof = presence == Presence::Absent || copy_ids_[record.store_index] != file.copy_id ||
                              file.row->outcome != FileOutcome::Release;
@@ -201,8 +225,7 @@ Result<> CopyRepair::inspect_file(DueFile& file) {
   }
   for (Copy& copy : file.copies) {
     if (copy.attempt_id.empty()) continue;
-    ASSIGN_OR_RETURN(copy.presence,
-                     probe_object(copy.store_index, get_copy_path({file.key, copy.attempt_id}), record.release->size));
+    ASSIGN_OR_RETURN(copy.presence, probe_object(copy.store_index, get_copy_path({file.key, copy.attempt_id}), file));
   }
   if (file.is_taken) {
     file.is_newly_absent = std::ranges::any_of(file.copies, [&](const Copy& copy) {
@@ -212,9 +235,10 @@ Result<> CopyRepair::inspect_file(DueFile& file) {
     file.is_taken = !file.is_newly_absent;
     return {};
   }
-  // After a rebuild, the journal names copies that were removed together with their file.
+  // After a rebuild, the journal names copies that were removed together with their file. Any other absence is a loss.
   const auto is_removed = [&](const Copy& copy) {
-    return copy.presence == Presence::Absent && copy_ids_[copy.store_index] == copy.copy_id &&
+    return copy.presence == Presence::Absent && (copy.precedes_loss || copy.absence_time != 0) &&
+           copy_ids_[copy.store_index] == copy.copy_id &&
            !state_.stores[copy.store_index].may_lack_session(copy.session_id);
   };
   file.is_taken = file.row->lacks_original && std::ranges::all_of(file.copies, is_removed);
@@ -324,15 +348,21 @@ void CopyRepair::update_rows(DueFile& file) const {
     const bool is_needed = is_intact && state_.stores[copy.store_index].use == StoreUse::Active &&
                            kept_indices.size() < kRequiredCopyCount && kept_indices.insert(copy.store_index).second;
     if (is_complete) {
+      if (file.needs_scrub || copy.state == "degraded")
+        update_row(copy, "UPDATE copies SET scrub_time = $4", {encode_stored_time(now_ + kCopyScrubInterval)});
       update_row(copy, "UPDATE copies SET state = $4, due_time = $5, absence_time = 0",
                  {is_needed ? "stored" : "obsolete",
                   is_needed ? encode_stored_time(now_ + get_age_interval(file.proposal.record, now_)) : 0});
       file.updates.back().sql += " AND state IN ('stored', 'degraded')";
     } else if (!file.has_original && !has_intact_copy) {
       update_row(copy, kCopyLoss);
+    } else if (copy.state == "single") {
+      continue;
     } else if (!is_intact) {
       update_row(copy,
                  has_intact_copy ? "UPDATE copies SET state = 'obsolete'" : "UPDATE copies SET state = 'degraded'");
+      // A check of its size alone would count it again.
+      if (copy.presence == Presence::Damaged) update_row(copy, "UPDATE copies SET scrub_time = 0");
     } else if (state_.stores[copy.store_index].use == StoreUse::Active) {
       update_row(copy, "UPDATE copies SET state = 'degraded'");
       file.updates.back().sql += " AND state = 'stored'";

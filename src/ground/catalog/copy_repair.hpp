@@ -41,6 +41,7 @@ class CopyRepair {
     std::uint64_t session_id = 0;
     std::string copy_id;  ///< Of its session.
     std::int64_t absence_time = 0;
+    bool precedes_loss = false;  ///< The catalog may have lost the record of its removal.
     Presence presence = Presence::Absent;
   };
   struct DueFile {
@@ -49,8 +50,10 @@ class CopyRepair {
     Proposal proposal;
     SqlValue file_number;
     bool is_confirmed = false;  ///< By a delivery or an operator.
-    std::string copy_id;        ///< Of its session.
-    std::vector<Copy> copies;   ///< Those of the row's proposal.
+    bool is_in_missing_files = false;
+    bool needs_scrub = false;
+    std::string copy_id;       ///< Of its session.
+    std::vector<Copy> copies;  ///< Those of the row's proposal.
     std::vector<Copy> garbage;
     bool has_original = false;
     bool is_taken = false;
@@ -62,7 +65,7 @@ class CopyRepair {
   Result<std::vector<DueFile>> acquire_due_files();
   /// Sets what the stores hold of `file`. An absence counts only after verify_store().
   Result<> inspect_file(DueFile& file);
-  Result<Presence> probe_object(std::size_t store_index, const std::string& path, std::uint64_t size);
+  Result<Presence> probe_object(std::size_t store_index, const std::string& path, const DueFile& file);
   /// Fails unless the store is the fleet's, and the same copy of it as before the inspections.
   Result<> verify_stores(const DueFile& file);
   Result<> remove_objects(DueFile& file);

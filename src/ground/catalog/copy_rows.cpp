@@ -34,11 +34,12 @@ Statement make_copy_insertion(const Proposal& copy, std::size_t store_index, std
                               const char* state, std::int64_t due_time) {
   const LedgerRecord& record = copy.record;
   return {
-      "INSERT INTO copies VALUES ($1, $2, $3, $4, $5, $6, $7, $8, $9, $10, 0) ON CONFLICT (tenant, file_id, attempt_id)"
-      " DO UPDATE SET origin_store_id = $6, claim_number = $7, state = $9, due_time = $10"
+      "INSERT INTO copies VALUES ($1, $2, $3, $4, $5, $6, $7, $8, $9, $10, 0, $11) ON CONFLICT"
+      " (tenant, file_id, attempt_id) DO UPDATE SET origin_store_id = $6, claim_number = $7, state = $9, due_time = $10"
       " WHERE copies.state = 'staging'",
       {record.key.file.tenant, record.key.file.file_id, copy.copy_attempt_id, store_index, session_id,
-       record.store_index, copy.claim_number, get_product_id(record), state, due_time}};
+       record.store_index, copy.claim_number, get_product_id(record), state, due_time,
+       encode_stored_time(parse_stored_time(due_time) + kCopyScrubInterval)}};
 }
 
 void add_copy_import(const Proposal& proposal, std::size_t store_index, std::uint64_t session_id,
@@ -53,10 +54,9 @@ void add_copy_import(const Proposal& proposal, std::size_t store_index, std::uin
          {tenant, file_id, proposal.claim_number}});
   } else if (proposal.has_copy && proposal.record.release) {
     statements.push_back(
-        {"INSERT INTO copies SELECT $1, $2, '', $3, 0, $3, $4, '', 'degraded', 0, 0 WHERE NOT EXISTS (SELECT 1 FROM "
-         "copies"
-         " WHERE tenant = $1 AND file_id = $2 AND claim_number = $4) ON CONFLICT (tenant, file_id, attempt_id)"
-         " DO UPDATE SET claim_number = $4 WHERE copies.claim_number < $4",
+        {"INSERT INTO copies SELECT $1, $2, '', $3, 0, $3, $4, '', 'degraded', 0, 0, 1 WHERE NOT EXISTS"
+         " (SELECT 1 FROM copies WHERE tenant = $1 AND file_id = $2 AND claim_number = $4)"
+         " ON CONFLICT (tenant, file_id, attempt_id) DO UPDATE SET claim_number = $4 WHERE copies.claim_number < $4",
          {tenant, file_id, store_index, proposal.claim_number}});
   }
 }
@@ -71,6 +71,44 @@ Statement make_copy_invalidation(std::size_t store_index, bool is_loss) {
 Statement make_copy_check(const FileKey& key) {
   return {"UPDATE copies SET due_time = 0 WHERE tenant = $1 AND file_id = $2 AND due_time IS NOT NULL",
           {key.tenant, key.file_id}};
+}
+
+Statement make_damage_report(const FileKey& key) {
+  return {"UPDATE copies SET due_time = 0, scrub_time = 0 WHERE tenant = $1 AND file_id = $2 AND due_time IS NOT NULL",
+          {key.tenant, key.file_id}};
+}
+
+Result<bool> mark_single_files(Database& database, const CatalogState& state, WallTime now) {
+  constexpr std::uint64_t kPageSize = 4096;
+  constexpr char kSingleFiles[] =
+      "FROM files WHERE file_number > $1 AND file_number <= $2 AND outcome = 'release' AND entry_number <> 0"
+      " AND COALESCE((SELECT copy_count FROM copy_counts WHERE copy_counts.tenant = files.tenant),"
+      " (SELECT copy_count FROM copy_counts WHERE copy_counts.tenant = '')) > 1"
+      " AND NOT EXISTS (SELECT 1 FROM copies WHERE copies.tenant = files.tenant AND copies.file_id = files.file_id"
+      " AND copies.claim_number = files.claim_number)";
+  if (!needs_second_store(state.copy_counts)) return false;
+  // A restored catalog can have the position of earlier counts.
+  const std::string counts = fmt::format("{}", state.copy_counts);
+  ASSIGN_OR_RETURN(const auto bounds,
+                   database.read_rows({"SELECT (SELECT COALESCE(MAX(file_number), 0) FROM copy_scans"
+                                       " WHERE copy_counts = $1), (SELECT COALESCE(MAX(file_number), 0) FROM files)",
+                                       {counts}}));
+  const std::uint64_t start = bounds.at(0)[0].get_unsigned();
+  const std::uint64_t end = std::min(start + kPageSize, bounds[0][1].get_unsigned());
+  if (end <= start) return false;
+  Statements statements{{"DELETE FROM copy_scans"}, {"INSERT INTO copy_scans VALUES ($1, $2)", {counts, end}}};
+  // Most pages have only new files, and their search need not hold the write lock.
+  ASSIGN_OR_RETURN(const auto rows,
+                   database.read_rows({fmt::format("SELECT 1 {} LIMIT 1", kSingleFiles), {start, end}}));
+  if (!rows.empty()) {
+    statements.push_back(
+        {fmt::format("INSERT INTO copies SELECT tenant, file_id, '', store_id, 0, store_id, claim_number, '', 'single',"
+                     " $3, 0, 1 {} ON CONFLICT (tenant, file_id, attempt_id) DO UPDATE SET state = 'single',"
+                     " claim_number = excluded.claim_number, due_time = $3",
+                     kSingleFiles),
+         {start, end, encode_stored_time(now)}});
+  }
+  return write_in_epoch(database, state.epoch, std::move(statements)).map([&] { return end - start == kPageSize; });
 }
 
 Result<std::vector<Proposal>> read_session_copies(Database& database, std::uint64_t session_id) {
@@ -134,7 +172,7 @@ Result<> import_orphaned_copies(Database& database, const StoreTable& locations,
 }
 
 Result<std::uint64_t> count_degraded_files(Database& database, const std::set<std::size_t>& failed_indices) {
-  Statement query{"SELECT tenant, file_id, claim_number FROM copies WHERE state = 'degraded'"};
+  Statement query{"SELECT tenant, file_id, claim_number FROM copies WHERE state IN ('degraded', 'single')"};
   if (!failed_indices.empty()) {
     query = {
         query.sql +

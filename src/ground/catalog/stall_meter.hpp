@@ -30,14 +30,11 @@ class StallMeter {
   };
 
   /// Call it about every second while the writes of `key` wait or fail. `other_bytes_per_second` is the rate of the
-  /// best other store, if that is known. Returns nullopt if `progress` has advanced fast enough.
+  /// best other store, if that is known. Returns nullopt if `progress` has advanced fast enough, or if
+  /// `catalog_latency`, which lowers the progress of every store, can explain the stall.
   std::optional<Stall> record_stall(std::uint64_t key, const Progress& progress,
-                                    std::optional<double> other_bytes_per_second, TimePoint now);
-  /// The next call of record_stall() starts a new period.
-  void forget_stall(std::uint64_t key) {
-    const std::lock_guard lock(mutex_);
-    periods_.erase(key);
-  }
+                                    std::optional<double> other_bytes_per_second, TimePoint now,
+                                    Duration catalog_latency = {});
 
  private:
   struct Period {
@@ -45,6 +42,7 @@ class StallMeter {
     Progress progress;  ///< At report_time.
     TimePoint report_time;
     std::uint64_t new_bytes = 0;
+    Duration max_catalog_latency{};
   };
 
   std::mutex mutex_;

@@ -81,7 +81,7 @@ Result<> Recovery::set_copy_count(const std::string& tenant, std::optional<std::
   if (counts == state.copy_counts) return {};
   state.copy_counts = counts;
   // The new epoch ends the sessions, so no later file is released with the previous count.
-  ASSIGN_OR_RETURN(state, change_store(state, state.stores[0], known, now));
+  ASSIGN_OR_RETURN(state, change_store(state, state.stores[0], known, now, {{"DELETE FROM copy_scans"}}));
   if (state.copy_counts == counts) return {};
   return make_error(ErrorCode::Unavailable, "the catalog has changed meanwhile; repeat the command");
 }

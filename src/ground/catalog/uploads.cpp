@@ -17,7 +17,6 @@ constexpr std::size_t kMaxCachedUploadCount = 10'000;
 constexpr Duration kLoadDuration = 5min;
 /// What an upload may wait for its store, besides the time to send its stored bytes again.
 constexpr Duration kMinStallDuration = 2s;
-constexpr Duration kMaxCatalogLatency = 300ms;
 /// New files avoid a stalled store for this long after the last report.
 constexpr Duration kStallAvoidanceDuration = 30s;
 /// If every store is slow, a file must still finish in one of them.
@@ -416,10 +415,8 @@ Result<StallVerdict> Uploads::report_stalled_store(std::size_t store_index, cons
     const UploadRow& row = rows.emplace_back(parse_upload_row(columns));
     progress[row.id] = row.size - row.remaining_bytes;
   }
-  // A slow catalog lowers the progress of every store.
-  if (transactions_.get_recent_latency() > kMaxCatalogLatency) stall_meter_.forget_stall(store_index);
-  const auto stall =
-      stall_meter_.record_stall(store_index, progress, selector_.estimate_best_rate(store_index), read_clock_());
+  const auto stall = stall_meter_.record_stall(store_index, progress, selector_.estimate_best_rate(store_index),
+                                               read_clock_(), transactions_.get_recent_latency());
   const bool is_slow = stall && stall->duration >= kMinStallDuration;
   if (is_slow) {
     RETURN_IF_ERROR(transactions_.run_write(

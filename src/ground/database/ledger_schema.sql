@@ -115,15 +115,19 @@ CREATE TABLE IF NOT EXISTS copies (
   origin_store_id BIGINT NOT NULL,      -- These two are those of the proposal. The claim is 0 in the state 'staging'.
   claim_number BIGINT NOT NULL,
   product TEXT NOT NULL,
-  state TEXT NOT NULL CHECK (state IN ('staging', 'stored', 'degraded', 'removed', 'obsolete')),
+  state TEXT NOT NULL CHECK (state IN ('staging', 'stored', 'degraded', 'single', 'removed', 'obsolete')),
   due_time BIGINT,                      -- Of the next check. NULL once the content is no longer needed.
   absence_time BIGINT NOT NULL,         -- Since when the checks have not found the original, or 0.
+  scrub_time BIGINT NOT NULL,           -- From when a check also hashes the content. 0 once a reader has found damage.
   PRIMARY KEY (tenant, file_id, attempt_id)
 ) /* WITHOUT ROWID */;
 CREATE INDEX IF NOT EXISTS due_copies ON copies (due_time) WHERE due_time IS NOT NULL;
-CREATE INDEX IF NOT EXISTS degraded_copies ON copies (tenant) WHERE state = 'degraded';
+CREATE INDEX IF NOT EXISTS degraded_copies ON copies (tenant) WHERE state IN ('degraded', 'single');
 CREATE INDEX IF NOT EXISTS copies_by_session ON copies (session_id);
 CREATE INDEX IF NOT EXISTS copies_by_product ON copies (tenant, product) WHERE product <> '';
+
+-- Up to which file the nodes have looked for releases with fewer copies than `copy_counts`. At most one row.
+CREATE TABLE IF NOT EXISTS copy_scans (copy_counts TEXT NOT NULL, file_number BIGINT NOT NULL);
 
 -- The releases that a ground node has hashed in a later copy of their store than their session's.
 CREATE TABLE IF NOT EXISTS verified_files (file_number BIGINT PRIMARY KEY, store_version TEXT NOT NULL);

@@ -1,6 +1,7 @@
 #include "ground/queries/catalog_reader.hpp"
 
 #include "base/crypto/secure_random.hpp"
+#include "ground/store/release_content.hpp"
 
 namespace crossflow {
 namespace {
@@ -66,6 +67,22 @@ Result<std::unique_ptr<File>> StoreSet::open_file(const ListedRelease& release, 
       release.record.release->size <= kMaxSmallFileBytes ? store->open_small_release(path) : store->open_release(path);
   if (!file && file.error().code == ErrorCode::NotFound) RETURN_IF_ERROR(check_presence(*store));
   return file;
+}
+
+void StoreSet::verify_copies(const ListedRelease& release) {
+  for (const auto& [location, path] : release.copies) {
+    const Result<> result = open_file(release, location, path).and_then([&](const std::unique_ptr<File>& copy) {
+      return verify_content(*copy, *release.record.release);
+    });
+    if (result || (result.error().code != ErrorCode::Corrupt && result.error().code != ErrorCode::NotFound)) continue;
+    fmt::print(stderr, "crossflow: warning: the copy {}/{}: {}\n", location, path, result.error().message);
+    report_damage(release, {ErrorCode::Corrupt});
+  }
+}
+
+void StoreSet::report_damage(const ListedRelease& release, const Error& error) const {
+  if (request_repair && error.code == ErrorCode::Corrupt && !release.copies.empty())
+    request_repair(release.record.key.file);
 }
 
 void StoreSet::warn_about_copy(const ListedRelease& release, const Error& error, const std::string& location) {

@@ -49,6 +49,7 @@ class StoreSet {
   /// copies.
   auto read_release(const ListedRelease& release, File& file, const auto& read) {
     auto result = read(file);
+    if (!result) report_damage(release, result.error());
     for (const auto& [location, path] : release.copies) {
       if (result || (result.error().code != ErrorCode::Corrupt && result.error().code != ErrorCode::Io)) break;
       const auto copy = open_file(release, location, path);
@@ -60,8 +61,14 @@ class StoreSet {
     }
     return result;
   }
+  /// Reads the further copies of `release`, and reports each damaged one with a warning.
+  void verify_copies(const ListedRelease& release);
+
+  /// Asks the ground nodes to repair a file that has a copy. Set it before the first read.
+  std::function<void(const FileKey&)> request_repair;
 
  private:
+  void report_damage(const ListedRelease& release, const Error& error) const;
   Result<std::unique_ptr<File>> open_file(const ListedRelease& release, const std::string& location,
                                           const std::string& path);
   static void warn_about_copy(const ListedRelease& release, const Error& error, const std::string& location);

@@ -39,9 +39,13 @@ class LogExporter {
     int skipped_pass_count = 0;  ///< After the last read of the head.
     std::int64_t next_pass_number = 0;
     bool needs_head_check = false;
+    std::int64_t missing_file_count = 0;
   };
 
+  Result<> count_missing_files(const CatalogReader& catalog);
+
   std::map<std::string, TenantState> tenants_;
+  std::int64_t missing_file_count_ = 0;  ///< Of all tenants.
   std::int64_t pass_number_ = 0;
 };
 

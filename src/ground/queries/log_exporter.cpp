@@ -68,10 +68,16 @@ struct ExportOutcome {
 };
 
 Result<ExportOutcome> export_log(const CatalogReader& catalog, BlobStore& store, const std::string& tenant,
-                                 std::int64_t last_sequence) {
+                                 std::int64_t last_sequence, std::int64_t missing_file_count) {
   ASSIGN_OR_RETURN(const auto text, store.read_record(get_exported_key(tenant, "head")));
   Head head;
   if (!text || !parse_checked_record(*text, head)) head.Clear();
+  // Files of any page have moved to their copies. An export that is running ends first.
+  if (head.missing_file_count() != missing_file_count && (head.is_complete() || head.last_sequence() == 0)) {
+    head.set_missing_file_count(missing_file_count);
+    head.clear_last_sequence();
+    head.clear_is_complete();
+  }
   if (head.lineage_id() == catalog.get_lineage_id() && head.epoch() == catalog.get_epoch() &&
       head.last_sequence() >= last_sequence && head.is_complete())
     return ExportOutcome{head.last_sequence(), /*was_current=*/true};
@@ -98,7 +104,8 @@ Result<ExportOutcome> export_log(const CatalogReader& catalog, BlobStore& store,
     page.clear_releases();
   }
   RETURN_IF_ERROR(store.replace_record(get_exported_key(tenant, "head"), encode_checked_record(head)));
-  return ExportOutcome{head.is_complete() ? head.last_sequence() : -1};
+  return ExportOutcome{head.is_complete() && head.missing_file_count() == missing_file_count ? head.last_sequence()
+                                                                                             : -1};
 }
 
 }  // namespace
@@ -109,6 +116,19 @@ std::int64_t find_retained_sequence(const Head& head, std::int64_t lineage_id, s
     if (later_epoch > epoch) sequence = std::min(sequence, limit);
   }
   return sequence;
+}
+
+Result<> LogExporter::count_missing_files(const CatalogReader& catalog) {
+  ASSIGN_OR_RETURN(const auto total, catalog.read_rows({"SELECT COUNT(*) FROM missing_files"}));
+  if (total.at(0)[0] == missing_file_count_) return {};
+  ASSIGN_OR_RETURN(const auto rows, catalog.read_rows({"SELECT tenant, COUNT(*) FROM missing_files CROSS JOIN files"
+                                                       " WHERE files.file_number = missing_files.file_number"
+                                                       " GROUP BY tenant"}));
+  for (auto& [tenant, state] : tenants_) state.needs_head_check |= std::exchange(state.missing_file_count, 0) > 0;
+  for (const SqlRow& row : rows)
+    tenants_[row[0].get_text()] = {.needs_head_check = true, .missing_file_count = row[1].get_integer()};
+  missing_file_count_ = total[0][0].get_integer();
+  return {};
 }
 
 Result<> LogExporter::export_logs(const CatalogReader& catalog, bool is_last_pass) {
@@ -123,6 +143,7 @@ Result<> LogExporter::export_logs(const CatalogReader& catalog, bool is_last_pas
     return !is_last_pass && pass_number_ < tenants_[tenant].next_pass_number;
   });
   if (tenants.empty()) return {};
+  RETURN_IF_ERROR(count_missing_files(catalog));
   Statements statements;
   for (const std::string& tenant : tenants)
     statements.push_back({fmt::format("SELECT {}", kLastSequenceSql), {tenant}});
@@ -138,9 +159,10 @@ Result<> LogExporter::export_logs(const CatalogReader& catalog, bool is_last_pas
   RETURN_IF_ERROR(check_presence(*store));
   const auto run_job = [&](std::size_t index) {
     const auto& [tenant, last_sequence] = jobs[index];
-    const Result<ExportOutcome> result = export_log(CatalogReader(catalog), *store, tenant, last_sequence);
-    const ExportOutcome outcome = result.value_or(ExportOutcome());
     TenantState& state = tenants_.at(tenant);
+    const Result<ExportOutcome> result =
+        export_log(CatalogReader(catalog), *store, tenant, last_sequence, state.missing_file_count);
+    const ExportOutcome outcome = result.value_or(ExportOutcome());
     const std::pair position(catalog.get_epoch(), outcome.last_sequence);
     if (std::exchange(state.position, position) == position && outcome.was_current) return Result<>();
     state.skipped_pass_count =

@@ -127,11 +127,13 @@ Result<> run_verify_command(const CatalogAddress& address, const ReleaseOptions&
   ASSIGN_OR_RETURN(const auto source, open_release_source(address, options));
   if (options.output_directory) RETURN_IF_ERROR(create_directories(get_posix_file_system(), *options.output_directory));
   StoreSet stores;
+  stores.request_repair = [&](const FileKey& key) { source->request_repair(key); };
   const auto verify_release = [&](const ListedRelease& release) -> Result<std::string> {
     if (release.outcome == FileOutcome::Unresolved)
       return make_error(ErrorCode::Corrupt, "the file is unresolved; see 'crossflow store show'");
     if (release.outcome == FileOutcome::Lost) return make_error(ErrorCode::NotFound, "the file was lost");
     ASSIGN_OR_RETURN(const auto file, stores.open_release(release));
+    if (!options.output_directory) stores.verify_copies(release);
     return stores.read_release(release, *file,
                                [&](File& content) { return verifier.verify_release(release.record, content); });
   };

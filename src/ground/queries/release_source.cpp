@@ -5,9 +5,11 @@
 #include <condition_variable>
 #include <filesystem>
 #include <thread>
+#include <tuple>
 
 #include "base/core/field_parser.hpp"
 #include "base/naming/s3_scheme.hpp"
+#include "ground/catalog/copy_rows.hpp"
 #include "ground/catalog/recovery.hpp"
 #include "ground/database/schema.hpp"
 #include "ground/queries/exported_log.hpp"
@@ -49,6 +51,7 @@ class CatalogSource final : public ReleaseSource {
   }
 
   Result<> check_store(const ListedRelease& release) override { return catalog_->check_store(release); }
+  void request_repair(const FileKey& key) override { catalog_->stores.request_repair(key); }
 
  private:
   const std::unique_ptr<OpenCatalog> catalog_;
@@ -149,6 +152,11 @@ Result<std::unique_ptr<OpenCatalog>> OpenCatalog::open(const CatalogAddress& add
     return error;
   }));
   catalog->store_locations = address.store_locations;
+  // After a failure, as without write access, the next scrub finds the damage.
+  catalog->stores.request_repair = [location = *address.location](const FileKey& key) {
+    if (const auto database = open_database(location, DatabaseAccess::Write))
+      std::ignore = (*database)->run_write({make_damage_report(key)});
+  };
   for (int count = 0; count < kMaxRecoveryPollCount && !catalog->start_query(); ++count)
     std::this_thread::sleep_for(100ms);
   return catalog;

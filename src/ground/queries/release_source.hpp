@@ -24,6 +24,8 @@ class ReleaseSource {
   }
   /// As OpenCatalog::check_store(). A tenant without the API cannot read the records for that.
   virtual Result<> check_store(const ListedRelease& /*release*/) { return {}; }
+  /// As StoreSet::request_repair. Thread-safe. It has no effect for a tenant.
+  virtual void request_repair(const FileKey& /*key*/) {}
 };
 
 /// Where the options of a command lead.

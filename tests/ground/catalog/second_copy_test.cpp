@@ -103,6 +103,7 @@ class SecondCopyTest : public testing::TestWithParam<std::string> {
     }
   }
 
+  void reset_time() { now_ = kStartTime; }
   [[nodiscard]] WallTime get_later_time() const { return now_ + 8 * 24h; }
 
  private:
@@ -219,6 +220,29 @@ TEST_P(SecondCopyTest, CopyIsReplacedAfterItsStoreIsLostOrRetired) {
   }
 }
 
+TEST_P(SecondCopyTest, EarlierFileGetsItsCopyAfterAPowerLossAtEveryOperation) {
+  LedgerRecord record;
+  const auto release_single_file = [&] {
+    require_value(store->get_guard().set_copy_count("", 1));
+    record = require_value(kLargeFile.deliver_file(*store));
+    repair_copies();
+    EXPECT_EQ(list_holders(kLargeFile).size(), 1);
+    require_value(store->get_guard().set_copy_count("acme", 2));
+  };
+  interrupt_at_every_operation(
+      release_single_file, [&] { std::ignore = store->repair_copies(get_later_time()); },
+      [&](int count) {
+        repair_copies();
+        EXPECT_EQ(repair_copies().degraded_file_count, 0);
+        EXPECT_EQ(list_holders(kLargeFile).size(), 2);
+        EXPECT_EQ(site->count_rows("copies"), 1);
+        lose_store(record.store_index, /*loses_catalog=*/count % 4 == 1);
+        repair_copies();
+        EXPECT_EQ(list_holders(kLargeFile).size(), 2);
+        EXPECT_EQ(require_value(kLargeFile.deliver_file(*store)), record);
+      });
+}
+
 class DirectoryCopyTest : public SecondCopyTest {
  protected:
   void damage_file(const std::string& path) {
@@ -293,6 +317,69 @@ TEST_P(DirectoryCopyTest, FileWhoseLastCopyIsDamagedIsListedAsLost) {
   repair_copies();
   EXPECT_THAT(list_lost_ids(), testing::ElementsAre("scene"));
   EXPECT_THAT(describe_result(kSmallFile.deliver_file(*store)), HasSubstr("is absent"));
+}
+
+TEST_P(DirectoryCopyTest, EarlierFilesAreCountedUntilTheyAreCopiedOrTakenOrNeedOneCopyAgain) {
+  for (const std::string_view event : {"copied", "taken", "one copy"}) {
+    SCOPED_TRACE(event);
+    start_site();
+    require_value(store->get_guard().set_copy_count("", 1));
+    const std::size_t index = require_value(kSmallFile.deliver_file(*store)).store_index;
+    require_value(store->get_guard().set_copy_count("", 2));
+    site->failing_directory = CatalogSite::get_directory(1 - index);
+    EXPECT_EQ(repair_copies().degraded_file_count, 1);
+    if (event == "taken") site->take_releases(kKey, kSmallFile.release.name);
+    if (event == "one copy") require_value(store->get_guard().set_copy_count("", 1));
+    site->failing_directory.clear();
+    EXPECT_EQ(repair_copies().degraded_file_count, 0);
+    EXPECT_EQ(site->count_rows("copies"), event == "copied" ? 1 : 0);
+    EXPECT_THAT(list_lost_ids(), testing::IsEmpty());
+    require_value(store->get_guard().set_copy_count("", 2));
+    repair_copies();
+    EXPECT_EQ(list_holders(kSmallFile).size(), event == "taken" ? 0 : 2);
+  }
+}
+
+TEST_P(DirectoryCopyTest, FlippedBitsAreRepairedAfterAReportOrWithinTheScrubInterval) {
+  for (const auto& [is_original, is_reported] : {std::pair{false, false}, {false, true}, {true, false}, {true, true}}) {
+    SCOPED_TRACE(fmt::format("is_original {}, is_reported {}", is_original, is_reported));
+    reset_time();
+    start_site();
+    const LedgerRecord record = require_value(kSmallFile.deliver_file(*store));
+    damage_file(is_original ? store->get_location(record) : find_copy(1 - record.store_index));
+    repair_copies();
+    EXPECT_EQ(list_holders(kSmallFile).size(), 1);
+    if (is_reported) {
+      ASSERT_TRUE(site->catalog.get_database().run_write({make_damage_report(kKey)}));
+    }
+    for (int count = 0; count < (is_reported ? 1 : 3); ++count) EXPECT_EQ(repair_copies().degraded_file_count, 0);
+    EXPECT_EQ(list_holders(kSmallFile).size(), 2);
+    EXPECT_EQ(site->count_rows("copies"), is_original ? 2 : 1);
+    EXPECT_THAT(list_lost_ids(), testing::IsEmpty());
+    if (!is_original) continue;
+    require_value(store->resolve_publication(kKey, /*was_published=*/true));
+    repair_copies();
+    EXPECT_THAT(list_holders(kSmallFile), testing::IsEmpty());
+  }
+}
+
+TEST_P(DirectoryCopyTest, FileWhoseLastCopyIsDeletedIsListedAsLost) {
+  start_site();
+  const std::size_t index = require_value(kSmallFile.deliver_file(*store)).store_index;
+  require_value(site->observer->remove_path(find_copy(1 - index)));
+  lose_store(index, /*loses_catalog=*/false);
+  repair_copies();
+  EXPECT_THAT(list_lost_ids(), testing::ElementsAre("scene"));
+}
+
+TEST_P(DirectoryCopyTest, CountOfOneLetsAReceiptRepeatAfterTheLossOfItsCopy) {
+  start_site();
+  const LedgerRecord record = require_value(kSmallFile.deliver_file(*store));
+  lose_store(1 - record.store_index, /*loses_catalog=*/false);
+  repair_copies();
+  EXPECT_THAT(describe_result(store->get_status(kSmallFile.key, kStartTime)), HasSubstr("waits for the repair"));
+  require_value(store->get_guard().set_copy_count("", 1));
+  EXPECT_EQ(require_value(kSmallFile.deliver_file(*store)), record);
 }
 
 TEST(StoreTrialTest, SeedsBreakNoPromise) {

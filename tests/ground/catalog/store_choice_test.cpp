@@ -40,6 +40,17 @@ TEST(StallMeterTest, UploadMovesOnlyIfItFinishesSoonerElsewhere) {
   EXPECT_TRUE(measure_stall(30, 1, 0).value().justifies_move(900'000'000, 0, 2s));
 }
 
+TEST(StallMeterTest, SlowCatalogExcusesASlowStoreButNotOneThatHangs) {
+  for (const std::uint64_t bytes_per_second : {0, 1000}) {
+    StallMeter meter;
+    for (int second = 0; second < 40; ++second) {
+      const auto stall = meter.record_stall(/*key=*/0, {{1, second * bytes_per_second}}, kOtherBytesPerSecond,
+                                            TimePoint() + second * 1s, /*catalog_latency=*/500ms);
+      EXPECT_EQ(stall.has_value(), bytes_per_second == 0 && second >= 30) << second;
+    }
+  }
+}
+
 TEST(StallVerdictTest, SlowCatalogMovesNoUpload) {
   for (const Duration operation_duration : {0ms, 200ms}) {
     CatalogSite site("dd", /*seed=*/1);
