@@ -216,7 +216,7 @@ Result<> StatusExchange::dispatch_reply(ByteView payload, TimePoint now) {
     context_.ground_clock = WallClock{std::chrono::milliseconds(reply.wall_time_ms()) - now.time_since_epoch()};
     clock_query_time_ = now + kClockQueryInterval;
   }
-  if (!reply.key_announcement().empty()) context_.received_key_announcement = reply.key_announcement();
+  context_.received_key_announcement = reply.key_announcement();
   // A failed store may not have applied the aborts, so two more follow its last report.
   if (reply.is_store_down() || reply.deferred_query_ids_size() > 0) {
     for (auto& [time, upload] : aborts_) upload.sent_count = std::min(upload.sent_count, std::size(kAbortDelays) - 2);
