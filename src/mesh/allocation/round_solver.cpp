@@ -27,6 +27,8 @@ constexpr double kMaxFloorFraction = 0.9;
 constexpr double kFadingLinkLoad = 0.35;
 /// A tenant's oldest file gets this part of its rate, which is over a tenth of its share after headers.
 constexpr double kOldestFileFraction = 0.125;
+/// It leaves the rest of its satellite's links to the flow's shorter files.
+constexpr double kMaxOldestFileLinkLoad = 0.5;
 /// The queue in front of a bottleneck covers the jitter between rounds. That is a sum over the hops, so it grows with
 /// the square root of the period. This is the queue, in seconds, for a period of one second.
 constexpr double kQueueSeconds = 0.45;
@@ -301,11 +303,9 @@ class RoundSolver {
     }
   }
 
-  void assign_early_rates() {
-    std::vector<BytesPerSecond> exit_capacities(ground_);
+  void assign_early_rates(std::span<const BytesPerSecond> exit_capacities) {
     BytesPerSecond downlink_capacity = 0;
     for (const MeshLink& link : links_) {
-      exit_capacities[link.from] += link.capacity;
       if (link.to == ground_) downlink_capacity += link.capacity;
     }
     std::vector<FlowDemand> demands;
@@ -319,7 +319,9 @@ class RoundSolver {
 
   void add_file_arcs() {
     select_oldest_files();
-    if (input_.has_strict_order) assign_early_rates();
+    std::vector<BytesPerSecond> exit_capacities(ground_);
+    for (const MeshLink& link : links_) exit_capacities[link.from] += link.capacity;
+    if (input_.has_strict_order) assign_early_rates(exit_capacities);
     const std::int64_t rank_cost = input_.has_strict_order ? kRankCost : kWeakRankCost;
     for (Flow& flow : flows_) {
       const auto add_arc = [&](std::uint32_t rank, double byte_count) {
@@ -329,8 +331,10 @@ class RoundSolver {
       flow.first_arc = arcs_.size();
       FlowState state = *flow.state;
       if (flow.has_oldest_file) {
-        const double byte_count =
-            std::min(kOldestFileFraction * tenants_[flow.tenant].target_rate * period_, state.get_demand_bytes());
+        BytesPerSecond rate = kOldestFileFraction * tenants_[flow.tenant].target_rate;
+        if (input_.has_strict_order && state.classes.size() > 1)
+          rate = std::min(rate, kMaxOldestFileLinkLoad * exit_capacities[flow.satellite]);
+        const double byte_count = std::min(rate * period_, state.get_demand_bytes());
         add_arc(state.classes.front().rank / kRanksPerPriority * kRanksPerPriority, byte_count);
         state.subtract_grant(0, byte_count);
       }

@@ -53,6 +53,18 @@ TEST_F(RoundSolverTest, TheOldestFileGetsAnEighthBesideShorterOnes) {
   EXPECT_NEAR(output.satellites[2].grants.at(0).oldest_file_rate.to_bytes_per_second(), kDownlinkRate / 8, 10);
 }
 
+TEST_F(RoundSolverTest, TheOldestFileLeavesHalfOfASlowSatellitesLinksToItsShorterFiles) {
+  input.satellites[2].links[0].capacity = kDownlinkRate / 10;
+  add_flow(1, 7);
+  FlowState& flow = add_flow(2, 7, {kRanksPerPriority + 30, 1e5});
+  flow.classes.push_back(kLargeFile);
+  flow.oldest_file_time = 1000;
+  run_round();
+  const Grant& grant = output.satellites[2].grants.at(0);
+  EXPECT_NEAR(grant.oldest_file_rate.to_bytes_per_second(), kDownlinkRate / 20, 10);
+  EXPECT_NEAR(grant.next_file_rate.to_bytes_per_second(), kDownlinkRate / 20, 10);
+}
+
 TEST_F(RoundSolverTest, AShorterFileGoesFirstHoweverLongItsPathIs) {
   for (MemberId id = 3; id < 100; ++id) {
     input.satellites.back().links.push_back({2, id, 1e7});
