@@ -63,3 +63,51 @@ A tenant whose express burst is blocked has no shortfall, because the queues tha
 The gain is small, at two standard errors. The changes stay because they cost nothing, and end two states that could last for ever or for 8 s. Fleet 80151, whose share falls while it has a debt, now keeps the promise.
 
 Queues that precede the grants recur in the traces. Moving old data to the stranded queue after 0.6 s instead of 3, and returning it at 15% of the rate, gave +.002 ± .002 on the last row's runs, with 18 under .80. It was not kept.
+
+Two of the 12 earlier violations had a whole minute of backlog in their worst window, and none of the later ones has. Eleven of those have churn or cut-offs.
+
+**The poll interval matters more than any option.** Slow random fleets poll every 10 ms, so 30 hops add 0.3 s to each report, allocation and packet. The ideal protocol pays none of that, and a real node polls every millisecond.
+With 1 ms, the 60 fleets of the last row gained .024 ± .005, and 4 violated the promise instead of 7. The default of `simulate-fleets` stays, so that its counts remain comparable.
+
+## Small files in a narrow mesh
+
+Their p99 is two to three times the scorer's least latency, which serves a tenant's shortest files at its whole share. On seed 601, it is 8.3 s against 3.0.
+The 40 slowest files belong to one tenant, and were on board at second 0. In an early round, 3.9 MB of its small files were behind cuts in which its bargained rate was 0.38 MB/s, of a share of 1.21. That takes 10 s, which is what the last one took.
+Of the other 0.83 MB/s, 0.2 lay behind cuts without any of its small files, and the rest can move only by a swap with another tenant, whose small files have the same claim.
+
+With a floor of the whole share for every tenant, so that this one repaid nothing, the p99 was 7.1 s. The target of 4.8 s thus needs other tenants' shares or a new order between tenants. The scorer's bound should include the cuts.
+
+## One time scale or two
+
+With local rounds forced on, the same 60 fleets changed by -.001 ± .003, and 11 violated the promise instead of 7. [Earlier runs](two-time-scales.md#comparison) with 150 satellites lost .012 to .016, and a third on the small files' p99.
+With a slow solver, one time scale gets .37 where two get .82. So both stay, and the solver's time selects. The search for something to delete found only the owed rates, without which the tuning set changed by -.002 ± .003.
+They must stay while a coordinator of 0.3.0 can take part, because all coordinators must solve alike.
+
+## Real processes
+
+| Run, seed 614, scale 0.01, on a machine with a load of 40 to 200 | Efficiency / worst share |
+| --- | --- |
+| `quarter_saturated`, with a sleep of 0.8 s in the solver. Each of the five coordinators ran over 350 local rounds | .945 / .886 |
+| `saturated` | .943 / .890 |
+| `faults` | .934 / **.716** |
+
+The five cases of `test_rolling_upgrade.py` pass. The violation on `faults` is not new, and the simulator reproduces it: the earlier code gets .744 with polls of 10 ms, and both versions get .80 with 5 ms.
+The tenant has a quarter of the fleet's capacity, in backlogs of a few seconds that its satellites' links often limit. It cannot be repaid then. But each fall of its share takes the advance back, and it repays that debt at a floor of .71.
+Its shortfall stays small, because that counts the share and not the owed rate. Meanwhile a tenant with a standing backlog got 1.62 of its share.
+On this traced seed at 10 ms, a shortfall of the owed rate gave .786, and a floor of .9 in every cut .750. Neither ran on other seeds, so neither was kept.
+
+## Other results
+
+[The manual](../docs/performance.md#shares-with-a-slow-solver) has the runs with a slow solver. With 6,000 satellites, one of 163 tenants with 30 s of backlog violated the promise, and their tenth percentile was .874.
+It got half of its share in the first ten seconds, and a third in the first two of a later file. Another seed had .823 before the debt of starts and this floor, so the runs do not show whether either has cost anything.
+
+The oldest file's eighth of a share could fill the links of a slow satellite, whose small files then waited for minutes. It now takes at most half of them beside shorter files. The runs above precede that change.
+
+## What remains
+
+1. Try the shortfall of the owed rate on unseen seeds of `faults` and `nominal`, with polls of 10 ms. A run of 84 s takes 2.5 CPU minutes. It changed nothing on the tuning set.
+2. Repeat 6,000 satellites, seed 611, without the floor and without the debt of starts, at 63 CPU minutes each, and trace the first ten seconds. Run two more seeds of 3,000, and of the other load scenarios.
+3. The random fleets of over 40 satellites did not run with this change. Select any tuning set by the scores of both versions, or by the fleets' traits.
+4. Late knowledge of a path is the largest class, and no account sees it. A neighbor that loses its route to the coordinator could announce that at once. That would shorten elections, and let the timeout be long enough to end the needless ones.
+5. Three of the known misses have causes in the link layer, and fleet 900228 adds a fourth: 19% loss in short fades looks like overflow.
+6. The outage of two hours was not repeated. [Its figures](file-order.md#deadlines-and-full-spools) come from a fluid model that is not in the repository.

@@ -89,6 +89,8 @@ The simulator does not charge a local round, which takes about 0.13 ms for 60 sa
 
 ## What remains
 
+[A later entry](shortfall-floor.md) has further runs of the large and the random fleets.
+
 1. Repeat the large fleets on more seeds, and with faults. `large` and `giant` in `benchmarks/mesh` are those scenarios. The 600-satellite profiles keep their domains of two planes.
 2. Random fleets still miss their target with a fast solver. Of 404 with up to 40 satellites (from seed 720001), 10 violate promise 4, and the target is 1%. Most have churn, and none was traced.
    Seed 720084, with a slow backhaul, has .581 / .317. [The review](local-rounds-review.md) has its cause and its fix.
