@@ -36,7 +36,7 @@ A satellite without any data wakes 150 to 310 times a second for the rounds, and
 
 | Option | Gain | Verdict |
 | --- | --- | --- |
-| [A faster MAC without AVX-512](packet-mac.md) | 0.25 s/GB on Zen 3, from its time in a loop | Kept |
+| [A faster MAC without AVX-512](packet-mac.md) | 3.16, 3.52 and 3.89 s/GB before, and 3.02, 3.23 and 3.25 after, alternating on an idle Zen 3 guest | Kept |
 | An emulated node ignores its socket if it wakes within the shortest link's delay anyway | About 2%, estimated from the log | Not built. It improves only the measurement, and can deliver a datagram late |
 | Send a delayed acknowledgement in an earlier step | About 2%, likewise | Not built |
 | Poll the fleet agent only after its own events | At most 2%, from the profile | Not built. A missed event would delay a command |

@@ -38,7 +38,7 @@ The lanes no longer join. They read the sockets, authenticate and send while the
 One sequence, its exact order, the wire format and the simulator are unchanged. `LaneThreads` remains as what starts, wakes and stops the threads, and the jobs are still in two queues under one lock.
 
 - A lane prefers three receive jobs to one send job. A full socket loses packets, and the sender then keeps a congestion window for seconds. A full queue only withholds credit.
-- The keys and the clock are an immutable snapshot that each job holds. A change of ports waits for the running receive jobs.
+- The keys and the clock are an immutable snapshot that each job holds. A step that starts a key replaces the snapshot at its end. Without that, a test failed under load, because the lanes left a whole further burst to the node. A change of ports waits for the running receive jobs.
 - While a lane is awake, the node steps every poll interval, because the lane may have emptied the socket that would wake it.
 - Threads are allowed once the work of all lanes has exceeded 90% of a core by 0.4 ms. That gained nothing alone, but the old rule counted any awake lane as saturation.
 
@@ -48,7 +48,7 @@ One sequence, its exact order, the wire format and the simulator are unchanged. 
 | --- | --- | --- |
 | 1 job | 1.45, 1.48, 1.44, on another guest | 23.6, 25.4, 25.3 |
 | 4 jobs, and yield the core while waiting | 1.11, 1.13, 1.09 | 28.5, 27.6, 25.4 |
-| **12 jobs, and yield** | 0.92, 0.88, 0.99 | Not measured |
+| **12 jobs, and yield** | 0.92, 0.88, 0.99 | 28.5, 29.3, 23.9, on another guest |
 
 On a machine with twice as many runnable threads as cores, half of a relay's samples were spinning and task switches. Single runs there cost 1.63 CPU s/GB before, and 0.92 with 4 jobs and the yield.
 
@@ -63,6 +63,11 @@ On a machine with twice as many runnable threads as cores, half of a relay's sam
 | Four cores, links of 10 Gbit/s | 8.7, 8.7, 8.6; 1.72, 1.82, 1.72 | 8.9, 8.9, 9.0; 1.11, 1.13, 1.09 |
 
 Peak memory was 356 to 465 MiB, against 368 to 467.
+
+**Across veth pairs and a router that drops 5%** (`veth_rate.sh`), one idle Zen 3 core relayed 5.7, 5.6 and 4.9 Gbit/s on links of 8, at 1.38, 1.37 and 1.55 CPU s/GB. The kernel then segments and merges the batches in software.
+On a loaded Zen 5 guest, a541ae8 relayed 4.1, 2.7 and 4.0 there, and this version 4.2, 3.5 and 4.7.
+Four cores on links of 12 Gbit/s relayed only 3.0, 3.2 and 5.9, with about one core busy. The fork-join lanes were no better: 1.8, 1.2 and 2.7 against 2.5, 2.7 and 2.6 on the loaded guest.
+The router's one core for each direction was 94% busy at 5.9, so it probably overflows and the source backs off. I did not trace that.
 
 The UDP tests and a relay under load ran with ThreadSanitizer. A run of 35 million packets crossed a key update without a rejected packet.
 
@@ -99,4 +104,5 @@ Four times a541ae8 on four cores is 0.55, which is less than the kernel and the 
 1. Measure on a real network card, with `MSG_ZEROCOPY` and then AF_XDP. Loopback copies in any case. Only the study's lanes could spread one link over several receive queues there.
 2. Four busy cores cost 1.4 times as much for a byte as one. Shards paid 1.1 times with the slower MAC, so part of that is the machine's. Profile it with hardware counters, which these guests lack.
 3. A saturated relay fills its credit with a standing queue. [Less credit](packet-lanes-review.md#less-credit-for-a-saturated-relay) would save two thirds of its memory, and at most a tenth of its time.
-4. For lightly loaded satellites, see [the cost of a hop](hop-cost.md).
+4. Find why a source stays so far below the rate of the router of `veth_rate.sh` once it has overloaded it.
+5. For lightly loaded satellites, see [the cost of a hop](hop-cost.md).
