@@ -6,6 +6,7 @@ import re
 import shutil
 import signal
 import subprocess
+import tempfile
 import threading
 from collections import Counter
 from contextlib import nullcontext, suppress
@@ -13,6 +14,7 @@ from pathlib import Path
 
 import pytest
 from local_fleet import BINARY, TENANT, run_crossflow, wait_until
+from minio_server import BUCKET
 from postgres_server import PostgresServer
 from test_bucket_restore import list_keys, minio
 from test_catalog_recovery import Site, make_content
@@ -148,6 +150,64 @@ def test_store_that_hangs_delays_no_file_beside_two_others(fleet):
     assert copied_ids == set(map(str, range(30)))
 
 
+def test_operator_is_warned_of_two_stores_on_one_volume(fleet):
+    ground, _ = start_pair(fleet)
+    for arguments in ["copies", "2"], ["show"]:
+        assert "stores 0 and 1 share a volume" in run_store_command(ground, *arguments).stderr
+    run_store_command(ground, "copies", "1")
+    assert run_store_command(ground, "show").stderr == ""
+
+
+def test_operator_is_warned_of_two_stores_in_one_bucket(fleet, minio):
+    ground = fleet.nodes["ground"]
+    ground.settings["store"]["locations"] = [f"s3://{BUCKET}/first"]
+    fleet.start_nodes()
+    add_directory(fleet, ground, "added")
+    assert run_store_command(ground, "copies", "2").stderr == ""
+    run_store_command(ground, "add", f"s3://{BUCKET}/second")
+    wait_until(lambda: "stores 0 and 2 share a bucket" in run_store_command(ground, "show").stderr)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the choice of a store ignores its volume")
+def test_copy_avoids_the_volume_of_its_file(fleet):
+    ground, stores = start_pair(fleet)
+    with tempfile.TemporaryDirectory(dir="/dev/shm") as directory:
+        run_store_command(ground, "add", f"{directory}/store")
+        for number in range(40):
+            send_file(fleet, str(number), "--wait")
+        ground.stop()
+    file_ids = list_released_ids(stores[0]) | list_released_ids(stores[1])
+    assert not file_ids & {path.name.partition(".")[0] for store in stores for path in list_copies(store)}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing writes into a tenant's directory twice")
+def test_damaged_file_leaves_the_directory_of_its_tenant(fleet):
+    _, stores = start_pair(fleet, "scene")
+    [(_, original)] = list_locations(fleet, stores[1])
+    original.write_bytes(b"Scene")
+    run_releases(fleet, stores[1], "verify", "--ca", "keys/ca.crt")
+    wait_until(lambda: list_locations(fleet, stores[1]) != [("scene", original)])
+    assert not original.exists() or original.read_bytes() == b"scene"
+
+
+def test_lost_store_that_returns_is_not_used(fleet):
+    ground, stores = start_pair(fleet, "scene")
+    third = add_directory(fleet, ground, "third")
+    stores[0].rename(fleet.directory / "unmounted")
+    run_store_command(ground, "retire", "0", "--lost")
+    (fleet.directory / "unmounted").rename(stores[0])
+    old_copies = list_copies(stores[0])
+    assert "already holds" in run_store_command(ground, "add", str(stores[0]), exit_code=6).stderr
+    ground.stop()
+    ground.start()
+    for file_id in "scene", "later":
+        send_file(fleet, file_id, "--wait")
+    wait_until(lambda: all(list(store.glob(f".crossflow/objects/{TENANT}/scene.*")) for store in (stores[1], third)))
+    assert list_released_ids(stores[0]) == {"scene"} and list_copies(stores[0]) == old_copies
+    assert list_released_ids(stores[1]) | list_released_ids(third) == {"later"}
+    assert list_file_ids(fleet, third) == ["later", "scene"] and verify_releases(fleet, third) == set()
+
+
 def test_count_of_a_tenant_overrides_that_of_the_fleet(fleet):
     ground, stores = start_pair(fleet)
     for arguments in ["3"], ["0"], ["default"], ["2", "--tenant", "a/b"]:
@@ -210,6 +270,8 @@ def test_earlier_files_get_their_copies_and_a_reader_has_a_damaged_one_replaced(
         wait_until(lambda: read_copies() == [b"kept"] and get_degraded_count(ground) == 0)
         wait_until(lambda: "copies" in ground.send_request("GET", "/v1/releases").text)
         [copy] = [path for store in site.stores for path in list_copies(store)]
+        kept, taken = ground.send_request("GET", "/v1/releases").json["releases"]
+        assert [Path(entry["store"], entry["path"]) for entry in kept["copies"]] == [copy] and "copies" not in taken
         copy.write_bytes(b"kepT")
         assert "warning: the copy" in verify_file()
         wait_until(lambda: read_copies() == [b"kept"] and verify_file() == "")

@@ -1,8 +1,11 @@
+#include <sys/stat.h>
+
 #include <filesystem>
 #include <nlohmann/json.hpp>
 
 #include "api/client/http_client.hpp"
 #include "api/common/url_encoding.hpp"
+#include "base/naming/s3_scheme.hpp"
 #include "cli/common/exit_code.hpp"
 #include "cli/ground/fleet_options.hpp"
 #include "cli/ground/ground_commands.hpp"
@@ -36,6 +39,24 @@ Result<Json> parse_array_field(const std::string& response, const char* name) {
   return make_error(ErrorCode::Corrupt, "the node's response has no array '{}'", name);
 }
 
+/// Names each active store that shares its bucket, or on this machine its volume, with an earlier one.
+void warn_about_shared_volumes(const Json& stores) {
+  std::map<std::string, std::size_t> first_indices;  // By bucket or device number.
+  for (std::size_t index = 0; index < stores.size(); ++index) {
+    // A store with a fault may hang.
+    if (stores[index].value("state", "") != "active" || !stores[index].at("fault").is_null()) continue;
+    const std::string location = stores[index].value("location", "");
+    const bool is_bucket = location.starts_with(kS3Scheme);
+    struct stat status {};
+    if (!is_bucket && ::stat(location.c_str(), &status) != 0) continue;
+    const auto [entry, is_new] = first_indices.try_emplace(
+        is_bucket ? location.substr(0, location.find('/', kS3Scheme.size())) : std::to_string(status.st_dev), index);
+    if (!is_new)
+      fmt::print(stderr, "crossflow: warning: stores {} and {} share a {}, whose loss can take both copies of a file\n",
+                 entry->second, index, is_bucket ? "bucket" : "volume");
+  }
+}
+
 Result<std::string> show_stores(const StoreOptions& options) {
   ASSIGN_OR_RETURN(std::string response, HttpClient(options.fleet.socket_path, kTimeout).send_get("/v1/stores"));
   if (options.fleet.prints_json) return response;
@@ -47,8 +68,10 @@ Result<std::string> show_stores(const StoreOptions& options) {
        const auto& [tenant, count] : tenants.items())
     counts += fmt::format(", {} for {}", count.dump(), tenant);
   if (const auto degraded_count = answer.value("degraded_files", std::uint64_t{0});
-      answer.value("copies", 1) > 1 || !counts.empty() || degraded_count > 0)
+      answer.value("copies", 1) > 1 || !counts.empty() || degraded_count > 0) {
     output += fmt::format("copies: {}{}; {} files lack one\n", answer.value("copies", 1), counts, degraded_count);
+    warn_about_shared_volumes(stores);
+  }
   for (std::size_t index = 0; index < stores.size(); ++index) {
     const Json& store = stores[index];
     std::string state = "opening";
@@ -99,6 +122,7 @@ Result<std::string> set_copy_count(const StoreOptions& options) {
   ASSIGN_OR_RETURN(std::string response, HttpClient(options.fleet.socket_path, kTimeout).send_post(target));
   if (options.fleet.prints_json) return response;
   const std::string& count = options.copy_count;
+  if (count == "2") RETURN_IF_ERROR(show_stores(options));  // For its warnings.
   return fmt::format("New files of {} get {}{}\n", options.tenant.value_or("the fleet"),
                      count == "default" ? "the fleet's number of copies"
                      : count == "1"     ? "1 copy"

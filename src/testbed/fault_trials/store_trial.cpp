@@ -70,6 +70,7 @@ class StoreTrial {
     std::string publication;
     bool is_taken = false;
     bool has_lost_store = false;
+    bool was_taken_before_catalog_loss = false;
   };
 
   void add_violation(Promise promise, const std::string& message) {
@@ -280,6 +281,7 @@ class StoreTrial {
     disk_.lose_power();
     catalog_.restore_snapshot(std::move(backup));
     has_lost_transactions_ = true;
+    for (auto& [file_id, file] : files_) file.was_taken_before_catalog_loss = file.is_taken;
   }
 
   /// Runs the background work of the nodes without faults, until the leases have expired and nothing is due.
@@ -306,7 +308,8 @@ class StoreTrial {
   void resolve_losses() {
     const LossReport losses = read_losses(catalog_.get_database(), 0, 100).value_or(LossReport());
     for (const LossReport::File& file : losses.files) {
-      if (!has_lost_transactions_ || !files_[file.key.file_id].is_taken)
+      if (const FileHistory& history = files_[file.key.file_id];
+ !history.was_taken_before_catalog_loss || !history.has_lost_store)
         add_violation(Promise::NoLoss, file.key.file_id + " is listed as lost");
       std::ignore = acquire_node()->store->resolve_publication(file.key, /*was_published=*/true);
     }
@@ -336,13 +339,15 @@ class StoreTrial {
     for (const auto& [file_id, file] : files_) {
       if (!file.receipt || !file.receipt->release) continue;
       const std::size_t copy_count = count_copies(*file.receipt);
+      ASSIGN_OR_RETURN(const ListedRelease release, find_release(reader, {kTenant, file_id}));
+      // A loss of the catalog can leave an object without a row (docs/known-issues.md).
+      const bool keeps_copy = has_lost_transactions_ ? !release.copies.empty() : copy_count > 0;
       // No node can learn that the tenant has taken a file just before the loss of its store.
-      if (file.is_taken && !file.has_lost_store && copy_count > 0 && !has_lost_transactions_)
+      if (file.is_taken && !file.has_lost_store && keeps_copy)
         add_violation(Promise::Drain, file_id + " is taken, but its copy remains");
       if (file.is_taken) continue;
       if (copy_count < 2)
         add_violation(Promise::NoLoss, fmt::format("{} has {} copies after the repair", file_id, copy_count));
-      ASSIGN_OR_RETURN(const ListedRelease release, find_release(reader, {kTenant, file_id}));
       ASSIGN_OR_RETURN(const auto content, stores.open_release(release));
       RETURN_IF_ERROR(verify_content(*content, *file.receipt->release));
     }
