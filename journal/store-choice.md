@@ -47,6 +47,8 @@ Its last file came from a host that lost 61% of its CPU time to the hypervisor.
 - **A flag that a node withholds credit,** to defer the source's repairs, changed nothing in eight seeds. The repairs that it should have prevented came from streams that move while a new catalog is created.
 - **Run C's first 25 s** had transactions of up to 9 s. The record of acceptances had taken the write lock for 380 batches a second, most of them repetitions. The first version of the rule about a slow catalog
   saw only finished transactions, for 1 s, so it still allowed 95 moves.
+- **Forgetting all evidence beside a slow catalog** kept an upload in a store that hangs, for as long as one transaction in 3 s took 300 ms.
+  A period without any progress now counts after 30 s, or 20 times the catalog's latency if that is longer. A store that is only slow stays excused.
 
 ## What remains
 

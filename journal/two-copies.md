@@ -52,7 +52,7 @@ A tenant takes a file by deleting it, so the same routine removes copies. It nee
 | The copy of a failed proposal kept its store from retiring | It stays behind |
 | A repeated `store retire` chose another successor, and then never wrote the archives that it had moved. Copies are not needed for this one | It moves them again |
 
-The trial's only excuse: after a loss of the catalog, `store lost` may list a file that its tenant had taken. Each of six planted defects (`copies-*`) fails 5 to 100 of 100 seeds.
+The trial's excuse: `store lost` may list a file that its tenant had taken before a loss of the catalog, if its store is destroyed too. Each of six planted defects (`copies-*`) fails 5 to 100 of 100 seeds.
 The transfer trials also run with two copies, in half of the seeds that have several stores and keep their data.
 
 With these fixes, 3,000 new seeds from 3400001 added 5,247 stores, retired 1,771 and destroyed 5,372, of which 1,681 with the catalog. Three failed, all with one copy and a restore of the
@@ -76,14 +76,29 @@ After the loss of one of three stores, one node repaired 13,442 of 20,000 small 
 These figures omit the later checks, which took about 0.1 ms each, or two requests on S3. My first interval was a quarter of the file's age, and at most a day. That is about 50 checks in the first days, or fifteen times the CPU time of the release.
 It is now three times the age, and at most a week, so a taken file's copy can stay that long.
 
+## Review
+
+| Finding | Change, and the option that lost |
+| --- | --- |
+| Earlier files kept one copy, and `store show` said that none lacked one | A scan marks them, 4,096 rows at a time, and the repair copies them. One insertion in the command would hold the write lock for the whole ledger. The marks have their own state, because `degraded` would list a file that was taken before a restore as lost |
+| Flipped bits were never repaired | A check hashes every 30 days, or after a reader's report. Hashing at each check would read a file nine times in its first days. The original is not rewritten in place, because its tenant controls that path |
+| A file whose last copy had been deleted counted as taken, so `store lost` omitted it | That inference now needs a recorded absence of the original, or a loss of the catalog |
+| The confirmation of a damaged file kept its copies for good, and listed the damaged original again | It removes them |
+| After `store copies 1`, a repeated receipt still waited for a second store | It follows the current count |
+| After `store adopt --create`, the full pages of a tenant's exported log still named the destroyed originals, so `fetch` took them for removed | The log is exported again when the tenant's count of missing files changes |
+| One loss of the catalog excused every later false loss and leftover copy in the store trial | The excuses are per file. That exposed the leftover in item 2 below, in 6 of 480 seeds |
+
+A lost store's files are still not published again. The single release is a promise, and `fetch` and deliveries reach the copies.
+
 ## What remains
 
-1. Files from before `store copies 2` keep one copy. Inserting a row without an attempt for each would make the repair copy them.
-2. A check compares only sizes. Readers fall back on damage and a repair hashes its source, but nothing replaces a file with flipped bits. `releases verify` could report it to the catalog.
+1. An original with flipped bits stays in its tenant's directory, and `--remove-after` does not remove it. An object that fails with EIO is retried, and not replaced. A tenant's reader cannot report damage.
+2. Nothing sweeps `objects/` for a copy whose `staging` row was lost with the catalog. A sweep must not remove a copy that only a damaged journal entry names.
+   An exported log is not rewritten when a copy moves, unless a store has left or the tenant's count of missing files has changed.
 3. A large file is copied in one call after its last segment, and a second node that gets a query meanwhile copies it too. Writing segments to both stores would remove that delay.
 4. While one of two stores is down, the files of a tenant with two copies are sent again at intervals of 2 s to 15 minutes, unless the whole fleet has two.
 5. The catalog's backup has no signature, and a tenant's exported log is in one store.
 6. `store retire --lost` updates the rows of all its files in one transaction. Nothing was measured above 20,000 files.
-7. Two stores on one disk or in one bucket count as two.
+7. Two stores on one disk or in one bucket count as two, with a warning. The choice needs a failure domain in `stores`. Copying earlier files was not measured at scale.
 8. `DeliveryStore` still has one implementation. The layers allow `transfer/ground` to use `CatalogStore` directly.
 9. An idle ground node takes 5.7 ms of CPU time a second, and 0.3.0 takes 2.8, in one run each. Of the difference, the node's thread has 1.0, the log exporter's passes 0.7, the backup's 0.6, and the store jobs most of the rest.

@@ -47,7 +47,7 @@ void warn_about_shared_volumes(const Json& stores) {
     if (stores[index].value("state", "") != "active" || !stores[index].at("fault").is_null()) continue;
     const std::string location = stores[index].value("location", "");
     const bool is_bucket = location.starts_with(kS3Scheme);
-    struct stat status {};
+    struct stat status{};
     if (!is_bucket && ::stat(location.c_str(), &status) != 0) continue;
     const auto [entry, is_new] = first_indices.try_emplace(
         is_bucket ? location.substr(0, location.find('/', kS3Scheme.size())) : std::to_string(status.st_dev), index);

@@ -309,7 +309,7 @@ class StoreTrial {
     const LossReport losses = read_losses(catalog_.get_database(), 0, 100).value_or(LossReport());
     for (const LossReport::File& file : losses.files) {
       if (const FileHistory& history = files_[file.key.file_id];
- !history.was_taken_before_catalog_loss || !history.has_lost_store)
+          !history.was_taken_before_catalog_loss || !history.has_lost_store)
         add_violation(Promise::NoLoss, file.key.file_id + " is listed as lost");
       std::ignore = acquire_node()->store->resolve_publication(file.key, /*was_published=*/true);
     }

@@ -1,5 +1,6 @@
 // Two copies: a node fails at every operation of a release or a repair, and a store is then lost.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "ground/catalog/archives.hpp"
 #include "ground/catalog/copy_rows.hpp"
@@ -380,6 +381,24 @@ TEST_P(DirectoryCopyTest, CountOfOneLetsAReceiptRepeatAfterTheLossOfItsCopy) {
   EXPECT_THAT(describe_result(store->get_status(kSmallFile.key, kStartTime)), HasSubstr("waits for the repair"));
   require_value(store->get_guard().set_copy_count("", 1));
   EXPECT_EQ(require_value(kSmallFile.deliver_file(*store)), record);
+}
+
+TEST_P(DirectoryCopyTest, InterruptedCopyIsRemovedAfterALossOfTheCatalog) {
+  start_site();
+  const auto lacks_copy = [&] {
+    return std::ranges::all_of(std::array{0, 1}, [&](std::size_t index) {
+      const std::string directory = CatalogSite::get_directory(index) + "/.crossflow/objects/acme";
+      return site->observer->list_directory(directory).value_or(std::vector<std::string>()).empty();
+    });
+  };
+  EXPECT_FALSE(kSmallFile.deliver_file(*site->start_process({lacks_copy})));
+  ASSERT_FALSE(lacks_copy());
+  site->catalog.restore_snapshot(SimulatedDisk(0));
+  store = site->start_process();
+  require_value(store->get_guard().adopt_stores(std::nullopt, /*may_create=*/false));
+  require_value(store->collect_staging(get_later_time()));
+  repair_copies();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(lacks_copy()), "lacks_copy");
 }
 
 TEST(StoreTrialTest, SeedsBreakNoPromise) {
