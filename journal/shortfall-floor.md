@@ -91,21 +91,26 @@ They must stay while a coordinator of 0.3.0 can take part, because all coordinat
 | `saturated` | .943 / .890 |
 | `faults` | .934 / **.716** |
 
-The five cases of `test_rolling_upgrade.py` pass. The violation on `faults` is not new, and the simulator reproduces it: the earlier code gets .744 with polls of 10 ms, and both versions get .80 with 5 ms.
+The five cases of `test_rolling_upgrade.py` pass. The violation on `faults` is not new, and the simulator reproduces it: the earlier code gets .744 with polls of 10 ms, and both versions get .80 with 5 ms. With 1 ms, the later one gets .836.
 The tenant has a quarter of the fleet's capacity, in backlogs of a few seconds that its satellites' links often limit. It cannot be repaid then. But each fall of its share takes the advance back, and it repays that debt at a floor of .71.
-Its shortfall stays small, because that counts the share and not the owed rate. Meanwhile a tenant with a standing backlog got 1.62 of its share.
-On this traced seed at 10 ms, a shortfall of the owed rate gave .786, and a floor of .9 in every cut .750. Neither ran on other seeds, so neither was kept.
+Its shortfall stayed small, because that counted the share and not the owed rate. Meanwhile a tenant with a standing backlog got 1.62 of its share.
+A floor of .9 in every cut gave .750. **The shortfall now counts the owed rate,** which changed the 120 runs of unseen random fleets by -.000 ± .002, with 18 under .80 instead of 16.
+
+| `faults`, 84 s, polls of 10 ms | 614, traced | 615 | 616 | 617 |
+| --- | --- | --- | --- | --- |
+| A shortfall of the share | .934 / .735 | .896 / 1.034 | .923 / .931 | .901 / .877 |
+| Of the owed rate | .935 / .786 | .894 / 1.047 | .920 / .951 | .899 / .896 |
 
 ## Other results
 
 [The manual](../docs/performance.md#shares-with-a-slow-solver) has the runs with a slow solver. With 6,000 satellites, one of 163 tenants with 30 s of backlog violated the promise, and their tenth percentile was .874.
 It got half of its share in the first ten seconds, and a third in the first two of a later file. Another seed had .823 before the debt of starts and this floor, so the runs do not show whether either has cost anything.
 
-The oldest file's eighth of a share could fill the links of a slow satellite, whose small files then waited for minutes. It now takes at most half of them beside shorter files. The runs above precede that change.
+The oldest file's eighth of a share could fill the links of a slow satellite, whose small files then waited for minutes. It now takes at most half of them beside shorter files. The manual's simulated runs precede this change and that of the owed rate.
 
 ## What remains
 
-1. Try the shortfall of the owed rate on unseen seeds of `faults` and `nominal`, with polls of 10 ms. A run of 84 s takes 2.5 CPU minutes. It changed nothing on the tuning set.
+1. `faults` 614 still violates the promise with polls of 10 ms, and 84 s of it take 2.5 CPU minutes. Try not taking the advance back from a tenant that its own links limit.
 2. Repeat 6,000 satellites, seed 611, without the floor and without the debt of starts, at 63 CPU minutes each, and trace the first ten seconds. Run two more seeds of 3,000, and of the other load scenarios.
 3. The random fleets of over 40 satellites did not run with this change. Select any tuning set by the scores of both versions, or by the fleets' traits.
 4. Late knowledge of a path is the largest class, and no account sees it. A neighbor that loses its route to the coordinator could announce that at once. That would shorten elections, and let the timeout be long enough to end the needless ones.

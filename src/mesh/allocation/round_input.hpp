@@ -106,7 +106,7 @@ struct TenantAccount {
   float express_debt_seconds = 0;  ///< What it has recently sent without a grant, as time at its share.
   bool is_backlogged = false;
   float start_debt_seconds = 0;  ///< How far the starts in all domains have exceeded its share, as time at that share.
-  float shortfall_bytes = 0;     ///< Its recent shares minus what it has sent. Unlike a credit, it never becomes void.
+  float shortfall_bytes = 0;  ///< Its recent owed rates minus what it has sent. Unlike a credit, it never becomes void.
 
   bool operator==(const TenantAccount&) const = default;
 };

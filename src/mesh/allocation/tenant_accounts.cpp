@@ -23,7 +23,7 @@ constexpr double kExpressShareRatio = 0.2;
 constexpr double kMinExpressRepaymentRatio = 0.85;
 /// Bounds the time for which a burst in many domains, or a wrong report, prevents a tenant's starts.
 constexpr double kMaxStartDebtSeconds = 10 * kWindowSeconds;
-/// Only grants below this part of the share add to a shortfall. Otherwise the noise would give every tenant a floor.
+/// Only grants below this part of the owed rate add to a shortfall. Otherwise noise would give every tenant a floor.
 constexpr double kShortfallRatio = 0.97;
 /// A tenant with a shortfall of this time at its share repays nothing (journal/shortfall-floor.md).
 constexpr double kMaxShortfallSeconds = 2;
@@ -70,7 +70,7 @@ float compute_shortfall_bytes(const TenantRound& tenant, double period) {
   if (!may_send_express(tenant.account)) return 0;
   const double sent_bytes = tenant.granted_rate * period + tenant.express_bytes - get_unused_bytes(tenant, period);
   const double shortfall = tenant.account.shortfall_bytes / (1 + period / (kWindowSeconds / 2)) +
-                           kShortfallRatio * tenant.share * period - sent_bytes;
+                           kShortfallRatio * tenant.owed_rate * period - sent_bytes;
   return static_cast<float>(
       std::clamp(shortfall, 0.0, kMaxCreditSeconds * std::max<double>(tenant.share, tenant.account.recent_share)));
 }
