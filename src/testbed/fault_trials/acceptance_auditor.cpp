@@ -74,12 +74,14 @@ void AcceptanceAuditor::poll() {
   for (const SqlRow& report : view.reports) {
     const std::string& satellite = report[0].get_text();
     Sample& sample = samples_[satellite];
+    std::map<FileKey, TransferState> files = list_held_files(satellite);
+    // A file that leaves the spool and is submitted again is a new acceptance.
+    std::erase_if(sample.files, [&](const auto& entry) { return !files.contains(entry.first); });
     // The batch after the next one starts after the sample.
     const bool is_same_stream = report[1] == sample.stream_id && report[2].get_integer() >= sample.batch_number;
     if (is_same_stream && (report[2].get_integer() < sample.batch_number + 2 || report[3] == 0)) continue;
-    std::map<FileKey, TransferState> files = list_held_files(satellite);
     for (const auto& [key, state] : sample.files) {
-      if (!is_same_stream || !files.contains(key)) continue;
+      if (!is_same_stream) break;
       ++context_.record.counts["acceptances_checked"];
       if (!view.has_file(key)) {
         context_.report_violation(
