@@ -61,7 +61,8 @@ Result<NodeIdentity> authorize_peer(const CertificateSubject& subject, const Sig
 
 Result<NodeIdentity> authorize_signer(const CertificateSubject& subject, SignaturePurpose purpose,
                                       const SignatureVerifier& verifier) {
-  const Role node_role = purpose == SignaturePurpose::CommandResult ? Role::Satellite : Role::Ground;
+  const bool is_satellite = purpose == SignaturePurpose::CommandResult || purpose == SignaturePurpose::Acceptances;
+  const Role node_role = is_satellite ? Role::Satellite : Role::Ground;
   const std::string_view expected_role =
       purpose == SignaturePurpose::FleetDocument ? kOperatorRoleName : to_string(node_role);
   if (get_role_name(subject) != expected_role) {

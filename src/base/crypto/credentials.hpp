@@ -23,7 +23,8 @@ enum class SignaturePurpose : std::uint8_t {
   StreamKeys,     ///< This and the next two verify as Receipt does.
   StreamKeyRing,
   WrappingKey,
-  AuthorityChange  ///< Made with a CA's own key. See AuthorityChain::verify_change().
+  AuthorityChange,  ///< Made with a CA's own key. See AuthorityChain::verify_change().
+  Acceptances       ///< Verifies as CommandResult does.
 };
 
 /// Thread-safe.

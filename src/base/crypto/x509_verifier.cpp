@@ -11,12 +11,13 @@ namespace {
 
 using namespace std::string_view_literals;
 
-constexpr std::size_t kMaxCachedSignerCount = 256;
+constexpr std::size_t kMaxCachedSignerCount = 8192;  // A ground node verifies the batches of every satellite.
 /// Indexed by SignaturePurpose. The zero byte keeps any label from being a prefix of another.
-constexpr std::string_view kPurposeLabels[] = {
-    "crossflow receipt 1\0"sv,         "crossflow release 1\0"sv,        "crossflow fleet document 1\0"sv,
-    "crossflow command result 1\0"sv,  "crossflow command permit 1\0"sv, "crossflow stream keys 1\0"sv,
-    "crossflow stream key ring 1\0"sv, "crossflow wrapping key 1\0"sv,   "crossflow authority change 1\0"sv};
+constexpr std::string_view kPurposeLabels[] = {"crossflow receipt 1\0"sv,          "crossflow release 1\0"sv,
+                                               "crossflow fleet document 1\0"sv,   "crossflow command result 1\0"sv,
+                                               "crossflow command permit 1\0"sv,   "crossflow stream keys 1\0"sv,
+                                               "crossflow stream key ring 1\0"sv,  "crossflow wrapping key 1\0"sv,
+                                               "crossflow authority change 1\0"sv, "crossflow acceptances 1\0"sv};
 
 std::string_view get_name_entry(const X509_NAME* name, int attribute) {
   const int index = X509_NAME_get_index_by_NID(name, attribute, -1);

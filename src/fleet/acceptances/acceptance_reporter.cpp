@@ -2,6 +2,7 @@
 
 #include <cmath>
 
+#include "base/wire/protobuf_bytes.hpp"
 #include "fleet/acceptances/acceptances.pb.h"
 
 namespace crossflow {
@@ -49,10 +50,11 @@ void encode_entry(const TransferStatus& status, const TransferStatus& previous, 
 
 }  // namespace
 
-AcceptanceReporter::AcceptanceReporter(OperationsRouter& router, Sender& sender, Inputs inputs, std::uint64_t seed,
-                                       TimePoint now)
+AcceptanceReporter::AcceptanceReporter(OperationsRouter& router, Sender& sender, const Credentials& credentials,
+                                       Inputs inputs, std::uint64_t seed, TimePoint now)
     : router_(router),
       sender_(sender),
+      credentials_(credentials),
       inputs_(std::move(inputs)),
       random_(seed),
       batch_(std::make_unique<acceptances::Batch>()),
@@ -66,14 +68,15 @@ AcceptanceReporter::AcceptanceReporter(OperationsRouter& router, Sender& sender,
       unreported_keys_.insert(record.key);
     }
   });
-  start_stream();
+  start_stream(/*previous_stream_id=*/0);
 }
 
 AcceptanceReporter::~AcceptanceReporter() = default;
 
-void AcceptanceReporter::start_stream() {
+void AcceptanceReporter::start_stream(std::uint64_t previous_stream_id) {
   batch_->Clear();
   batch_->set_stream_id(random_() | 1);  // The catalog uses 0 for no stream.
+  batch_->set_previous_stream_id(previous_stream_id);
   has_ended_inventory_ = false;
   send_time_ = TimePoint::min();
   for (TransferPage page;;) {
@@ -95,7 +98,7 @@ void AcceptanceReporter::handle_message(const OperationsMessage& message, TimePo
   is_confirmed_ = true;
   timeout_.reset_delay();
   send_interval_ = batch_->entries().empty() && batch_->progress().flows().empty() ? kIdleInterval : kBusyInterval;
-  if (confirmation.needs_new_stream()) start_stream();
+  if (confirmation.has_catalog_stream_id()) start_stream(confirmation.catalog_stream_id());
 }
 
 TimePoint AcceptanceReporter::get_due_time() const {
@@ -139,7 +142,11 @@ void AcceptanceReporter::poll(TimePoint now) {
   batch_->set_unreported_count(unreported_keys_.size());
   batch_->set_is_complete(has_ended_inventory_ && unreported_keys_.empty());
   add_progress();
-  std::string payload = batch_->SerializeAsString();
+  acceptances::SignedBatch message;
+  message.set_batch(batch_->SerializeAsString());
+  message.set_signature(to_field(credentials_.sign(SignaturePurpose::Acceptances, as_byte_view(message.batch()))));
+  if (batch_->number() == 1 || repetition_count_ > 0) message.set_certificate(to_field(credentials_.get_certificate()));
+  std::string payload = message.SerializeAsString();
   budget_bytes_ -= static_cast<double>(payload.size() + kEnvelopeBytes);
   send_time_ = now;
   send_interval_ = timeout_.take_delay();
@@ -148,8 +155,11 @@ void AcceptanceReporter::poll(TimePoint now) {
 
 void AcceptanceReporter::fill_batch() {
   const Rate capacity = router_.get_periodic_rate() / OperationsRouter::kPeriodicFraction;
-  const std::size_t max_bytes = std::clamp<std::size_t>(capacity * kBatchDuration, kMinBatchBytes, kMaxBatchBytes);
   batch_->set_number(batch_->number() + 1);
+  if (batch_->number() > 1) batch_->clear_previous_stream_id();
+  // The catalog refuses the first batch after a restart, so that one is small.
+  const std::size_t max_bytes = std::clamp<std::size_t>(capacity * kBatchDuration, kMinBatchBytes,
+                                                        batch_->number() == 1 ? kMinBatchBytes : kMaxBatchBytes);
   batch_->clear_entries();
   TransferStatus previous;
   for (std::size_t byte_count = 0; byte_count < max_bytes && !unreported_keys_.empty();) {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "base/core/backoff.hpp"
+#include "base/crypto/credentials.hpp"
 #include "fleet/channel/operations_router.hpp"
 #include "transfer/source/sender.hpp"
 
@@ -27,8 +28,9 @@ class AcceptanceReporter final : public OperationsEndpoint {
     std::function<Rate()> get_link_capacity;
   };
 
-  /// `router` and `sender` must outlive the reporter, and must not be polled after its end.
-  AcceptanceReporter(OperationsRouter& router, Sender& sender, Inputs inputs, std::uint64_t seed, TimePoint now);
+  /// The referenced objects must outlive the reporter, and must not be polled after its end.
+  AcceptanceReporter(OperationsRouter& router, Sender& sender, const Credentials& credentials, Inputs inputs,
+                     std::uint64_t seed, TimePoint now);
   ~AcceptanceReporter() override;
 
   void handle_message(const OperationsMessage& message, TimePoint now) override;
@@ -36,7 +38,7 @@ class AcceptanceReporter final : public OperationsEndpoint {
   [[nodiscard]] OptionalTime get_wake_time() const override;
 
  private:
-  void start_stream();
+  void start_stream(std::uint64_t previous_stream_id);
   [[nodiscard]] TimePoint get_due_time() const;
   [[nodiscard]] Rate get_idle_rate() const;
   void fill_batch();
@@ -44,6 +46,7 @@ class AcceptanceReporter final : public OperationsEndpoint {
 
   OperationsRouter& router_;
   Sender& sender_;
+  const Credentials& credentials_;
   const Inputs inputs_;
   Random random_;
   std::set<TransferKey> unreported_keys_;

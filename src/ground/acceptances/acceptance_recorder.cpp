@@ -16,13 +16,17 @@ constexpr Duration kMinLedgerInterval = 100ms;
 constexpr Duration kMaxLedgerInterval = 3s;
 /// A transaction takes no further batch beyond this, which holds the lock of PostgreSQL for about 10 ms.
 constexpr int kMaxStatementCount = 200;
-constexpr std::size_t kMaxWaitingBatchCount = 8192;
+
+Duration compute_pause(Duration latency, Duration min_pause) {
+  return std::clamp<Duration>(kPauseFactor * latency, min_pause, kMaxWriteInterval);
+}
 
 }  // namespace
 
-AcceptanceRecorder::AcceptanceRecorder(NodeId id, OperationsRouter& router, std::shared_ptr<Database> database,
-                                       Executor& executor, const WallClock& wall_clock, TimePoint now)
-    : id_(id),
+AcceptanceRecorder::AcceptanceRecorder(const Credentials& credentials, OperationsRouter& router,
+                                       std::shared_ptr<Database> database, Executor& executor,
+                                       const WallClock& wall_clock, TimePoint now)
+    : credentials_(credentials),
       router_(router),
       database_(std::move(database)),
       executor_(executor),
@@ -33,14 +37,26 @@ AcceptanceRecorder::AcceptanceRecorder(NodeId id, OperationsRouter& router, std:
 }
 
 void AcceptanceRecorder::handle_message(const OperationsMessage& message, TimePoint /*now*/) {
+  acceptances::SignedBatch signed_batch;
   acceptances::Batch batch;
-  if (message.topic != OperationsTopic::Acceptances || messages_.size() >= kMaxWaitingBatchCount ||
-      !batch.ParseFromString(message.payload) || batch.number() == 0 || batch.number() > INT64_MAX)
+  if (message.topic != OperationsTopic::Acceptances || !signed_batch.ParseFromString(message.payload) ||
+      !batch.ParseFromString(signed_batch.batch()) || batch.number() == 0 || batch.number() > INT64_MAX)
     return;
   const std::set<NodeId>& ids = message.receiver_ids;
-  if (ids.empty() || *std::next(ids.begin(), batch.recorder_index() % std::ssize(ids)) != id_) return;
-  if (messages_.insert_or_assign(message.route.node_name, message).second)
-    satellites_.push_back(message.route.node_name);
+  if (ids.empty() ||
+      *std::next(ids.begin(), batch.recorder_index() % std::ssize(ids)) != credentials_.get_identity().id)
+    return;
+  const std::string& satellite = message.route.node_name;
+  if (signed_batch.certificate().empty() && certificates_.contains(satellite))
+    signed_batch.set_certificate(certificates_.at(satellite));
+  const Result<NodeIdentity> signer =
+      credentials_.verify(SignaturePurpose::Acceptances, as_byte_view(signed_batch.batch()),
+                          as_byte_view(signed_batch.signature()), as_byte_view(signed_batch.certificate()));
+  if (!signer || signer->name != satellite) return;
+  certificates_[satellite] = signed_batch.certificate();
+  const auto [entry, is_new] = messages_.insert_or_assign(satellite, message);
+  entry->second.payload = signed_batch.batch();
+  if (is_new) satellites_.push_back(satellite);
 }
 
 OptionalTime AcceptanceRecorder::get_wake_time() const {
@@ -54,13 +70,14 @@ void AcceptanceRecorder::poll(TimePoint now) {
   if (!messages_.empty() && write_time <= ledger_time_) return write_batches(now);
   executor_.submit_work([database = database_, position = ledger_position_,
                          time = wall_clock_.to_wall_time(now)] { return follow_ledger(*database, position, time); },
-                        [this, write_time](const Result<LedgerPosition>& result, TimePoint end_time) {
+                        [this, write_time, now](const Result<LedgerPosition>& result, TimePoint end_time) {
                           const LedgerPosition position = result.value_or(LedgerPosition{ledger_position_});
                           write_time_ = write_time;
                           ledger_position_ = position.file_number;
-                          ledger_time_ = end_time + (position.has_more             ? kMinLedgerInterval
-                                                     : position.has_other_follower ? kMaxLedgerInterval
-                                                                                   : kLedgerInterval);
+                          ledger_time_ = end_time + compute_pause(end_time - now, position.has_more ? kMinLedgerInterval
+                                                                                  : position.has_other_follower
+                                                                                      ? kMaxLedgerInterval
+                                                                                      : kLedgerInterval);
                         });
 }
 
@@ -75,15 +92,14 @@ void AcceptanceRecorder::write_batches(TimePoint now) {
     statement_count += 1 + received.batch.entries_size();
     routes.push_back(std::move(message.route));
   }
-  const auto confirm_batches = [this, batches, routes, now](const Result<std::vector<bool>>& are_recorded,
+  const auto confirm_batches = [this, batches, routes, now](const Result<std::vector<BatchResult>>& results,
                                                             TimePoint end_time) {
-    write_time_ =
-        end_time + std::clamp<Duration>(kPauseFactor * (end_time - now), kMinWriteInterval, kMaxWriteInterval);
-    for (std::size_t index = 0; are_recorded && index < routes.size(); ++index) {
+    write_time_ = end_time + compute_pause(end_time - now, kMinWriteInterval);
+    for (std::size_t index = 0; results && index < routes.size(); ++index) {
       acceptances::Confirmation confirmation;
       confirmation.set_stream_id((*batches)[index].batch.stream_id());
       confirmation.set_number((*batches)[index].batch.number());
-      confirmation.set_needs_new_stream(!(*are_recorded)[index]);
+      if (!(*results)[index].is_recorded) confirmation.set_catalog_stream_id((*results)[index].stream_id);
       router_.send_to_node(OperationsTopic::AcceptanceConfirmation, confirmation.SerializeAsString(), routes[index],
                            end_time);
     }

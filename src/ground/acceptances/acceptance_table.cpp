@@ -77,7 +77,7 @@ std::vector<SqlRow> parse_entries(const acceptances::Batch& batch) {
 void add_batch_queries(Statements& queries, const SatelliteBatch& received, std::span<const SqlRow> entries) {
   const std::vector<SqlValue> parameters{received.batch.ends_inventory(), received.satellite,
                                          received.batch.stream_id()};
-  queries.push_back({"SELECT batch_number FROM satellite_reports WHERE satellite = $2 AND stream_id = $3", parameters});
+  queries.push_back({"SELECT stream_id, batch_number FROM satellite_reports WHERE satellite = $2", parameters});
   queries.push_back(
       {fmt::format("SELECT 1 FROM acceptances WHERE $1 = 1 AND {} LIMIT 1", kIsOfOtherStream), parameters});
   for (const SqlRow& entry : entries) {
@@ -110,9 +110,11 @@ std::size_t add_batch_writes(Statements& statements, const SatelliteBatch& recei
   statements.push_back(
       {"UPDATE satellite_reports SET stream_id = $2, batch_number = $3, report_time = $4, unreported_count = $5,"
        " progress = $6, complete_time = CASE $7 WHEN 1 THEN $4 ELSE complete_time END, is_silent = 0"
-       " WHERE satellite = $1 AND CASE WHEN stream_id = $2 THEN batch_number IN ($3 - 1, $3) ELSE $3 = 1 END",
+       " WHERE satellite = $1 AND CASE WHEN stream_id = $2 THEN batch_number IN ($3 - 1, $3)"
+       " ELSE $3 = 1 AND stream_id = $8 END",
        {received.satellite, batch.stream_id(), batch.number(), to_microseconds(received.time),
-        std::min<std::uint64_t>(batch.unreported_count(), INT32_MAX), progress, batch.is_complete()}});
+        std::min<std::uint64_t>(batch.unreported_count(), INT32_MAX), progress, batch.is_complete(),
+        batch.previous_stream_id()}});
   const std::size_t update_index = statements.size() - 1;
   for (const SqlRow& entry : entries) {
     std::vector<SqlValue>& values = statements.emplace_back(Statement{kUpsert, parameters}).parameters;
@@ -133,7 +135,8 @@ std::size_t add_batch_writes(Statements& statements, const SatelliteBatch& recei
 
 }  // namespace
 
-Result<std::vector<bool>> record_batches(Database& database, std::span<const SatelliteBatch> batches, WallTime now) {
+Result<std::vector<BatchResult>> record_batches(Database& database, std::span<const SatelliteBatch> batches,
+                                                WallTime now) {
   Statements queries{
       {"SELECT epoch, (SELECT COALESCE(MAX(file_number), 0) FROM files) FROM catalog_state"
        " WHERE is_recovered = 1 AND incarnation = get_incarnation()"}};
@@ -146,21 +149,24 @@ Result<std::vector<bool>> record_batches(Database& database, std::span<const Sat
   // The ledger rows that have followed the reads are applied again, and then also to the new entries.
   Statements statements{make_assertion(std::string(kIsRecovered) + " WHERE epoch = $1", reads[0].rows[0]),
                         {"UPDATE acceptance_position SET file_number = $2 WHERE file_number > $2", reads[0].rows[0]}};
-  std::vector<bool> are_recorded(batches.size());
+  std::vector<BatchResult> batch_results;
   std::map<std::size_t, std::size_t> update_indices;
   for (std::size_t index = 0, read_index = 1; index < batches.size(); ++index) {
     const auto batch_reads = std::span(reads).subspan(read_index, 2 + entries[index].size());
     read_index += batch_reads.size();
-    const std::uint64_t last_number = batch_reads[0].rows.empty() ? 0 : batch_reads[0].rows[0][0].get_unsigned();
-    are_recorded[index] = last_number >= batches[index].batch.number();
-    if (last_number + 1 == batches[index].batch.number())
+    const acceptances::Batch& batch = batches[index].batch;
+    const SqlRow report = batch_reads[0].rows.empty() ? SqlRow{0, 0} : batch_reads[0].rows[0];
+    const std::uint64_t stream_id = report[0].get_unsigned();
+    const std::uint64_t last_number = stream_id == batch.stream_id() ? report[1].get_unsigned() : 0;
+    batch_results.push_back({last_number >= batch.number(), stream_id});
+    if (last_number + 1 == batch.number() && (last_number > 0 || stream_id == batch.previous_stream_id()))
       update_indices[index] = add_batch_writes(statements, batches[index], entries[index], batch_reads, now);
   }
-  if (update_indices.empty()) return are_recorded;
+  if (update_indices.empty()) return batch_results;
   ASSIGN_OR_RETURN(const StatementResults results, database.run_write(statements));
   for (const auto& [index, update_index] : update_indices)
-    are_recorded[index] = results[update_index].changed_row_count > 0;
-  return are_recorded;
+    batch_results[index].is_recorded = results[update_index].changed_row_count > 0;
+  return batch_results;
 }
 
 Result<LedgerPosition> follow_ledger(Database& database, std::int64_t last_file_number, WallTime now) {
@@ -216,8 +222,8 @@ Result<std::vector<SqlRow>> declare_files_lost(Database& database, const std::st
       make_assertion(kIsRecovered),
       {"UPDATE acceptances SET state = 'lost' WHERE satellite = $2 AND end_time = 0 AND ($3 = 0 OR state = 'missing')",
        parameters},
-      // A satellite that returns must list its files again.
-      {"UPDATE satellite_reports SET stream_id = 0 WHERE satellite = $2 AND $3 = 0", parameters}};
+      // A satellite that returns must list its files again. The time is an ID that no earlier batch names.
+      {"UPDATE satellite_reports SET stream_id = $1 WHERE satellite = $2 AND $3 = 0", parameters}};
   add_ledger_application(statements, kIsDeclared, parameters);
   statements.push_back(
       {fmt::format("SELECT tenant, COUNT(*), SUM(size) FROM acceptances WHERE {} GROUP BY tenant ORDER BY tenant",

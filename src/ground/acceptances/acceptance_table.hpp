@@ -18,9 +18,14 @@ struct SatelliteBatch {
   WallTime time;  ///< When the satellite sent it, by this node's clock.
 };
 
-/// Applies the new batches in one transaction, and skips invalid entries. Returns for each whether the catalog has it,
-/// which it does not if it lacks the previous one. A repeated batch takes no write lock.
-Result<std::vector<bool>> record_batches(Database& database, std::span<const SatelliteBatch> batches, WallTime now);
+struct BatchResult {
+  bool is_recorded = false;     ///< False if the catalog lacks the batch's predecessor.
+  std::uint64_t stream_id = 0;  ///< The satellite's in the catalog before the call, or 0.
+};
+
+/// Applies the new batches in one transaction, and skips invalid entries. A repeated batch takes no write lock.
+Result<std::vector<BatchResult>> record_batches(Database& database, std::span<const SatelliteBatch> batches,
+                                                WallTime now);
 
 struct LedgerPosition {
   std::int64_t file_number = 0;

@@ -75,7 +75,7 @@ const TableBackup kTables[] = {
      "entitlements WHERE slot_number < $2",
      {"INSERT INTO entitlements VALUES ($2, $3, $4, $5, $1) ON CONFLICT (slot_number, ground_node, nonce) DO UPDATE"
       " SET record = $5, backup_stamp = $1"}},
-    // Without their stream IDs, these two make a satellite that returns list its files again.
+    // With a time as the stream ID, these two make a satellite that returns list its files again, and refuse a replay.
     {"acceptances",
      {"tenant", "file_id", "satellite"},
      "revision",
@@ -84,14 +84,14 @@ const TableBackup kTables[] = {
      "acceptances WHERE TRUE",
      {"DELETE FROM acceptances WHERE tenant = $2 AND file_id = $3 AND satellite = $4",
       "INSERT INTO acceptances VALUES ($2, $3, $4, $5, $6, $7, $8, $9, $10, $11, $12, $13, 0, 0, $14, $15, $1, $1)",
-      "UPDATE satellite_reports SET stream_id = 0 WHERE satellite = $4"}},
+      "UPDATE satellite_reports SET stream_id = report_time WHERE satellite = $4"}},
     {"satellite_reports",
      {"satellite"},
      "revision",
      "satellite, report_time, unreported_count, complete_time, progress",
      "satellite_reports WHERE TRUE",
      {"DELETE FROM satellite_reports WHERE satellite = $2",
-      "INSERT INTO satellite_reports VALUES ($2, 0, 0, $3, $4, $5, $6, 1, $1, $1)"}}};
+      "INSERT INTO satellite_reports VALUES ($2, $3, 0, $3, $4, $5, $6, 1, $1, $1)"}}};
 
 /// The indices of a snapshot's tables.
 enum SnapshotTable : std::uint8_t { Documents, LargeNames, DeliveryTenants, SnapshotTableCount };

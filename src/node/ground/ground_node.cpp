@@ -62,7 +62,7 @@ GroundNode::GroundNode(const NodeSettings& settings, const NodeEnvironment& envi
   supervisor_.set_monitor(receiver_.get_store_monitor());
   if (settings.policy) receiver_.set_policy(settings.policy);
   if (!settings.records_acceptances) return;
-  acceptance_recorder_.emplace(environment.credentials.get_identity().id, get_fleet_agent().get_operations_router(),
+  acceptance_recorder_.emplace(environment.credentials, get_fleet_agent().get_operations_router(),
                                supervisor_.get_database(), environment.executor, wall_clock_, now);
 }
 

@@ -35,7 +35,15 @@ class AcceptanceTableTest : public testing::Test {
     }
     return result;
   }
-  bool record_batch(const SatelliteBatch& batch) { return record_batches(database_, {&batch, 1}, kNow).value().at(0); }
+  BatchResult submit_batch(const SatelliteBatch& batch) {
+    return record_batches(database_, {&batch, 1}, kNow).value().at(0);
+  }
+  /// As a satellite does, learns the catalog's stream from a refusal.
+  bool record_batch(SatelliteBatch batch) {
+    const BatchResult result = submit_batch(batch);
+    batch.batch.set_previous_stream_id(result.stream_id);
+    return result.is_recorded || submit_batch(batch).is_recorded;
+  }
   std::vector<std::string> list_states() {
     std::vector<std::string> states;
     const auto rows = database_.read_rows({"SELECT file_id || ' ' || state FROM acceptances ORDER BY 1"});
@@ -52,6 +60,20 @@ TEST_F(AcceptanceTableTest, ALateCopyOfAnEarlierBatchChangesNothing) {
   EXPECT_TRUE(record_batch(make_batch(7, 2, {{"a", "paused"}})));
   EXPECT_TRUE(record_batch(make_batch(7, 1, {{"a", ""}})));
   EXPECT_THAT(list_states(), ElementsAre("a paused"));
+}
+
+TEST_F(AcceptanceTableTest, AReplayedStreamIsRefused) {
+  const SatelliteBatch first = make_batch(7, 1, {{"a", ""}}, /*ends_inventory=*/true);
+  SatelliteBatch second = make_batch(9, 1, {{"b", ""}});
+  second.batch.set_previous_stream_id(7);
+  EXPECT_TRUE(submit_batch(first).is_recorded);
+  EXPECT_TRUE(submit_batch(second).is_recorded);
+  EXPECT_FALSE(submit_batch(first).is_recorded);
+  EXPECT_THAT(list_states(), ElementsAre("a queued", "b queued"));
+  ASSERT_TRUE(declare_files_lost(database_, "sat-1", /*is_only_missing=*/false, kNow));
+  EXPECT_FALSE(submit_batch(first).is_recorded);
+  EXPECT_FALSE(submit_batch(second).is_recorded);
+  EXPECT_THAT(list_states(), ElementsAre("a lost", "b lost"));
 }
 
 TEST_F(AcceptanceTableTest, ABatchAfterAGapIsRefused) {

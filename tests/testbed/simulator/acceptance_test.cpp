@@ -1,6 +1,12 @@
 // The cost of the record of acceptances, and the error of the estimates that it gives. Each test prints its figures.
+#include "base/wire/protobuf_bytes.hpp"
+#include "fleet/agent/fleet_agent.hpp"
+#include "fleet/channel/operations_router.hpp"
+#include "ground/acceptances/acceptance_table.hpp"
 #include "ground/queries/arrival_estimate.hpp"
+#include "node/common/node.hpp"
 #include "testbed/random_trials/random_choices.hpp"
+#include "testbed/simulated_credentials/simulated_credentials.hpp"
 #include "tests/testbed/simulator/test_scenario.hpp"
 
 namespace crossflow {
@@ -86,6 +92,75 @@ TEST(AcceptanceTest, OneOfEightGroundNodesRecordsAndAnotherOneTakesOver) {
       database.read_rows({"SELECT COUNT(*), COUNT(DISTINCT satellite || ' ' || batch_number) FROM writes"}).value()[0];
   EXPECT_GE(counts[0].get_unsigned(), 2 * kSatelliteCount);
   EXPECT_EQ(counts[0].get_unsigned(), counts[1].get_unsigned());
+}
+
+/// Changes the batches that a station relays.
+class FaultyRelay final : public OperationsEndpoint {
+ public:
+  std::string satellite;
+  std::function<void(acceptances::SignedBatch&)> change_batch;
+
+  void handle_message(const OperationsMessage& /*message*/, TimePoint /*now*/) override {}
+  void handle_transit(OperationsMessage& message, TimePoint /*now*/) override {
+    acceptances::SignedBatch batch;
+    if (message.topic != OperationsTopic::Acceptances || message.route.node_name != satellite || !change_batch ||
+        !batch.ParseFromString(message.payload))
+      return;
+    change_batch(batch);
+    message.payload = batch.SerializeAsString();
+  }
+};
+
+TEST(AcceptanceTest, CatalogTakesNoBatchThatARelayHasChangedSignedOrReplayed) {
+  TestScenario scenario = make_chain_scenario();
+  scenario.duration_s = 1000;
+  for (const double start_s : {5, 20}) scenario.add_file(0, 5'000'000'000, start_s);
+  FaultyRelay relay;
+  relay.satellite = scenario.nodes[0].name;
+  Simulation simulation(scenario, make_setup(scenario));
+  simulation.run_until(-4.9);
+  simulation.get_hosts()[scenario.get_station(0)].get_node()->get_fleet_agent().get_operations_router().add_endpoint(
+      relay);
+  std::optional<acceptances::SignedBatch> first_batch;
+  const auto run_relay = [&](double duration_s, const auto& change_batch) {
+    std::size_t batch_count = 0;
+    relay.change_batch = [&](acceptances::SignedBatch& batch) {
+      ++batch_count;
+      change_batch(batch);
+    };
+    simulation.run_until(simulation.get_time_s() + duration_s);
+    EXPECT_GT(batch_count, 0U);
+    return read_queued_files(simulation, "alpha").match_count;
+  };
+  EXPECT_EQ(run_relay(20, [&](auto& batch) { first_batch = first_batch.value_or(batch); }), 1U);
+  // An empty inventory would make the file missing.
+  const auto replace_inventory = [](acceptances::SignedBatch& signed_batch) {
+    acceptances::Batch batch;
+    ASSERT_TRUE(batch.ParseFromString(signed_batch.batch()));
+    batch.set_previous_stream_id(batch.stream_id());
+    batch.set_stream_id(2);
+    batch.set_number(1);
+    batch.set_ends_inventory(true);
+    batch.clear_entries();
+    signed_batch.set_batch(batch.SerializeAsString());
+  };
+  EXPECT_EQ(run_relay(15, replace_inventory), 1U);
+  const auto other_satellite = make_simulated_credentials(scenario.get_identity(1));
+  EXPECT_EQ(run_relay(40,
+                      [&](acceptances::SignedBatch& batch) {
+                        replace_inventory(batch);
+                        batch.set_signature(to_field(
+                            other_satellite->sign(SignaturePurpose::Acceptances, as_byte_view(batch.batch()))));
+                        batch.set_certificate(to_field(other_satellite->get_certificate()));
+                      }),
+            1U);
+  EXPECT_EQ(run_relay(100, [](auto&) {}), 2U);
+  ASSERT_TRUE(
+      declare_files_lost(simulation.get_catalog().get_database(), relay.satellite, /*is_only_missing=*/false, WallTime(1s)));
+  const WallTime report_time = read_queued_files(simulation, "alpha").reports.at(relay.satellite).time;
+  EXPECT_EQ(run_relay(30, [&](auto& batch) { batch = first_batch.value(); }), 0U);
+  EXPECT_EQ(read_queued_files(simulation, "alpha").reports.at(relay.satellite).time, report_time);
+  EXPECT_EQ(run_relay(100, [](auto&) {}), 2U);
 }
 
 enum class Backlog : std::uint8_t {
