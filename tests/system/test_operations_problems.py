@@ -103,7 +103,8 @@ def test_unlisted_file_is_found_with_its_wait_reason(
             assert source.send_request("POST", target, b"x" * 100_000).status == 201
         wait_until(lambda: (listing := operator.list_transfers())["match_count"] + listing["unlisted_count"] == 300)
         wait_until(lambda: (operator.list_transfers()["match_count"] == 300) == reports_acceptances)
-        assert "file-300" not in {row["file_id"] for row in operator.list_transfers()["transfers"] if row["wait_reason"]}
+        rows = [row for row in operator.list_transfers()["transfers"] if row["file_id"] == "file-300"]
+        assert [row["wait_reason"] for row in rows] == ([None] if reports_acceptances else [])
         for text in "rotterdam/SCENE-300", "file-300", f"{TENANT}/file-300":
             browser.fill_field("#search-text", "no such name\n")
             browser.wait_for_text("transfers", "No file matches")
@@ -113,7 +114,10 @@ def test_unlisted_file_is_found_with_its_wait_reason(
             assert row["State"] == "Queued\nbehind the tenant's more urgent or shorter files"
         browser.check_other_displays(["Rotterdam/scene-300.tif", "behind the tenant's"])
         browser.fill_field("#search-text", "scene-2\n")
-        browser.wait_for_text(*(("transfers", "of 111 files") if reports_acceptances else ("search-note", "More files match")))
+        if reports_acceptances:
+            browser.wait_for_text("transfers", "of 111 files")
+        else:
+            browser.wait_for_text("search-note", "More files match")
         for query in "", "contains=a&tenant=.":
             assert operator.ground.send_request("GET", f"/v1/fleet/search?{query}").status == 400
 

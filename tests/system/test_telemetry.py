@@ -60,10 +60,12 @@ def test_every_ground_node_shows_the_satellites(fleet: LocalFleet) -> None:
     assert len(alert_metrics) > 10 and [metric for metric in alert_metrics if f"\n{metric}{{" not in metrics] == []
 
 
-@pytest.mark.skipif(not LAST_RELEASE_BINARY.exists(), reason="run scripts/build-released.sh")
-def test_status_finds_a_file_that_telemetry_has_no_room_for(fleet: LocalFleet) -> None:
+@pytest.mark.parametrize("reports_acceptances", [False, True])
+def test_status_finds_a_file_that_telemetry_has_no_room_for(fleet: LocalFleet, reports_acceptances: bool) -> None:
     source = fleet.add_chain()
-    source.binary = LAST_RELEASE_BINARY  # It reports no acceptances to the catalog.
+    if not reports_acceptances and not LAST_RELEASE_BINARY.exists():
+        pytest.skip("run scripts/build-released.sh")
+    source.binary = None if reports_acceptances else LAST_RELEASE_BINARY
     source.settings["transmit_start"] = 4e9
     fleet.start_nodes()
     operator = Operator(fleet)
@@ -71,9 +73,13 @@ def test_status_finds_a_file_that_telemetry_has_no_room_for(fleet: LocalFleet) -
     for file_id in file_ids:
         source.send_request("POST", f"/v1/transfers?tenant={TENANT}&file_id={file_id}&name={'n' * 250}", b"x")
     wait_until(lambda: (listing := operator.list_transfers())["match_count"] + listing["unlisted_count"] == 60)
-    assert file_ids[-1] not in [transfer["file_id"] for transfer in operator.list_transfers()["transfers"]]
-    assert "no room" in operator.run_command("transfers").stdout
-    assert "of all tenants and states" in operator.run_command("transfers", "--tenant", TENANT).stdout
+    if reports_acceptances:
+        wait_until(lambda: sorted(row["file_id"] for row in operator.list_transfers()["transfers"]) == file_ids)
+        assert "no room" not in operator.run_command("transfers").stdout
+    else:
+        assert file_ids[-1] not in [transfer["file_id"] for transfer in operator.list_transfers()["transfers"]]
+        assert "no room" in operator.run_command("transfers").stdout
+        assert "of all tenants and states" in operator.run_command("transfers", "--tenant", TENANT).stdout
     assert operator.run_json("transfers", "--tenant", "other")["unlisted_count"] == 0
     source.send_files("--product", "order-7", "--name", "band", "-", input="x")
     assert [row["name"] for row in operator.run_json("transfers", "--contains", "order-7")["transfers"]] == ["band"]
