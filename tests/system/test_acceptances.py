@@ -347,3 +347,42 @@ def test_the_operations_page_declares_a_silent_satellites_files_lost(fleet: Loca
         browser.wait_for_text("command-note", "source: 1 file declared lost")
         browser.fill_field("#search-text", "order\n")
         wait_until(lambda: [row["State"] for row in browser.read_table("transfers")] == ["Lost"])
+
+
+def test_a_file_and_its_replacement_complete_no_product_of_two(fleet: LocalFleet) -> None:
+    source, _ = start_chain(fleet)
+    options = ["--wait", "--metadata", "crossflow.product=order", "--metadata", "crossflow.product_file_count=2"]
+    source.send_files(*options, "--file-id", "first", "--name", "scene", "-", input="x")
+    source.send_files(*options, "--file-id", "second", "--name", "scene", "--replaces", "first", "-", input="y")
+    progress = get_progress(fleet, "order")
+    assert (progress["state"], progress["released_count"], len(progress["files"])) == ("incomplete", 1, 2)
+
+
+def test_a_release_that_its_store_has_lost_is_missing_and_then_announced_as_lost(fleet: LocalFleet) -> None:
+    source, operator = start_chain(fleet)
+    operator.ground.stop()
+    shutil.copytree(fleet.store_directory, fleet.directory / "backup")
+    operator.ground.start()
+    file_ids = send_product(fleet, "order", {"<b>scene": 10, "taken": 20})
+    scene_id = file_ids["<b>scene"]
+    wait_until(lambda: get_progress(fleet, "order").get("state") == "completed")
+    wait_until(lambda: not source.get_report()["spool"]["files"])
+    operator.ground.stop()
+    shutil.rmtree(fleet.store_directory)
+    (fleet.directory / "backup").rename(fleet.store_directory)
+    adopt_store(fleet)
+    wait_until(lambda: [file["state"] for file in get_progress(fleet, "order").get("files", [])] == ["missing"] * 2)
+    for outcome, file_id in ("lost", scene_id), ("published", file_ids["taken"]):
+        run_crossflow("store", "resolve", "--as", outcome, f"{TENANT}/{file_id}", env=operator.environment)
+    progress = get_progress(fleet, "order")
+    assert (progress["state"], [file["state"] for file in progress["files"]]) == ("incomplete", ["lost", "released"])
+    assert list_states(operator, "--state", "lost") == {scene_id: "lost"}
+    with collect_events(fleet) as events:
+        wait_until(lambda: select_events(events, "product.incomplete"))
+        [incomplete] = select_events(events, "product.incomplete")
+        assert incomplete["file_count"] == 2 and [file["file_id"] for file in incomplete["missing"]] == [scene_id]
+        name = incomplete["missing"][0]["name"]
+        source.send_files("--replaces", scene_id, "--name", name, "--product", "order", "-", input="x")
+        wait_until(lambda: select_events(events, "product.completed"))
+    assert [(event["file_id"], event["size"]) for event in select_events(events, "file.lost")] == [(scene_id, 10)]
+    assert get_progress(fleet, "order")["state"] == "completed"

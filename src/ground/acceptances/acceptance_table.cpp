@@ -237,4 +237,25 @@ Result<std::vector<SqlRow>> declare_files_lost(Database& database, const std::st
   return std::move(results[results.size() - 2].rows);
 }
 
+void add_release_loss(Statements& statements, const SqlValue& file_number, bool was_listed,
+                      std::uint64_t product_file_count, WallTime now) {
+  constexpr char kLostRow[] = "FROM files WHERE file_number = $2 AND outcome = 'lost'";
+  const std::vector<SqlValue> parameters{to_microseconds(now), file_number, was_listed, was_listed ? "lost" : "queued",
+                                         std::min<std::uint64_t>(product_file_count, INT64_MAX)};
+  // A satellite of 0.3.0 would never correct an open row.
+  statements.push_back(
+      {fmt::format(
+           "INSERT INTO acceptances AS old SELECT tenant, file_id, satellite, name, product, $5, size, accept_time,"
+           " deadline, 1, $4, '', 0, 0, $1 * $3, $3, 1, 0 {} AND ($3 = 1 OR satellite IN"
+           " (SELECT satellite FROM satellite_reports)) ON CONFLICT (tenant, file_id, satellite) DO UPDATE"
+           " SET state = $4, end_time = $1 * $3, is_event_due = $3, revision = old.revision + 1"
+           " WHERE old.end_time = 0 AND old.state <> 'conflict'",
+           kLostRow),
+       parameters});
+  // The satellite then lists its files again, and so tells whether it has this one.
+  statements.push_back(
+      {fmt::format("UPDATE satellite_reports SET stream_id = $1 WHERE satellite = (SELECT satellite {})", kLostRow),
+       parameters});
+}
+
 }  // namespace crossflow

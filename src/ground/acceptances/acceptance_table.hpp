@@ -39,5 +39,9 @@ Result<LedgerPosition> follow_ledger(Database& database, std::int64_t last_file_
 /// that the satellite reports afterwards is open again. Returns the rows (tenant, file count, bytes) of the change.
 Result<std::vector<SqlRow>> declare_files_lost(Database& database, const std::string& satellite, bool is_only_missing,
                                                WallTime now);
+/// Adds the writes that follow an operator's answer "lost" for the ledger row `file_number`. With `was_listed`, the
+/// file becomes "lost". Otherwise its satellite should still have it, so it is open again.
+void add_release_loss(Statements& statements, const SqlValue& file_number, bool was_listed,
+                      std::uint64_t product_file_count, WallTime now);
 
 }  // namespace crossflow

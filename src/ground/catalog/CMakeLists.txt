@@ -1,1 +1,1 @@
-crossflow_add_module(catalog crossflow_content crossflow_database)
+crossflow_add_module(catalog crossflow_acceptances crossflow_content)

@@ -60,6 +60,11 @@ class CatalogGuard {
   /// Returns the identities and this node's heads, once the catalog has passed the last urgent comparison.
   [[nodiscard]] KnownStores get_announcement() const;
   [[nodiscard]] CatalogReport get_report() const;
+  /// Returns the time of the last set_known_stores().
+  [[nodiscard]] WallTime get_wall_time() const {
+    const std::lock_guard lock(mutex_);
+    return wall_time_;
+  }
   /// True while no store can be used.
   [[nodiscard]] bool is_closed() const;
   /// Increases whenever one of the results above may have changed.

@@ -3,10 +3,12 @@
 #include <tuple>
 
 #include "base/core/field_parser.hpp"
+#include "ground/acceptances/acceptance_table.hpp"
 #include "ground/catalog/archives.hpp"
 #include "ground/catalog/copy_rows.hpp"
 #include "ground/catalog/session_closer.hpp"
 #include "ground/database/schema.hpp"
+#include "ground/store/products.hpp"
 
 namespace crossflow {
 namespace {
@@ -251,13 +253,21 @@ Result<CopyReport> CatalogStore::repair_copies(WallTime now) {
     file.is_missing = file.lacks_original;  // A copy proves nothing about the original.
     return prove_release(*state, file, rows[0], /*may_write=*/true);
   };
+  const std::set<std::size_t> failed_indices = guard_.get_report().list_failed_stores();
+  BatchResults store_results(state->stores.size());
+  store_results.apply_step([&](std::size_t index) -> Result<> {
+    return failed_indices.contains(index) ? make_error(ErrorCode::Unavailable, "store {} has failed", index)
+                                          : Result<>();
+  });
+  RETURN_IF_ERROR(
+      import_orphaned_copies(database_, guard_.get_locations(), *state, store_results, /*is_recovery=*/false));
   ASSIGN_OR_RETURN(const bool has_unmarked_files, mark_single_files(database_, *state, now));
   ASSIGN_OR_RETURN(CopyReport report,
                    CopyRepair(database_, guard_, selector_, *state, prove_file, now).check_due_files());
   report.has_more |= has_unmarked_files;
   // The count reads every degraded file, so it may take only a tenth of a repair's time.
   if (const TimePoint start_time = catalog_settings_.read_clock(); start_time >= next_count_time_.load()) {
-    ASSIGN_OR_RETURN(degraded_file_count_, count_degraded_files(database_, guard_.get_report().list_failed_stores()));
+    ASSIGN_OR_RETURN(degraded_file_count_, count_degraded_files(database_, failed_indices));
     next_count_time_ = start_time + 10 * (catalog_settings_.read_clock() - start_time);
   }
   report.degraded_file_count = degraded_file_count_;
@@ -506,18 +516,20 @@ Result<> CatalogStore::resolve_publication(const FileKey& key, std::optional<boo
   ASSIGN_OR_RETURN(const auto state, guard_.acquire_state());
   if (was_published) {
     ASSIGN_OR_RETURN(const auto rows, database_.read_rows(make_file_query(key)));
-    ASSIGN_OR_RETURN(const bool is_missing, rows.empty() ? false : parse_row(rows[0]).map([&](const FileRow& file) {
-      return *was_published ? file.lacks_original : file.is_missing;
-    }));
-    ASSIGN_OR_RETURN(
-        const StatementResults results,
-        transactions_.run_write({make_archive_invalidation(key),
-                                 {"UPDATE files SET outcome = $3, entry_number = 0 WHERE tenant = $1 AND file_id = $2"
-                                  " AND outcome <> 'lost' AND (outcome = 'unresolved' OR file_number = $4)",
-                                  {key.tenant, key.file_id, *was_published ? "release" : "lost",
-                                   is_missing ? rows[0][kFileColumnCount + 6] : SqlValue(0)}},
-                                 make_late_release_insertion(key),
-                                 make_copy_check(key)}));
+    ASSIGN_OR_RETURN(const FileRow file, rows.empty() ? FileRow() : parse_row(rows[0]));
+    const bool is_missing = *was_published ? file.lacks_original : file.is_missing;
+    Statements statements{make_archive_invalidation(key),
+                          {"UPDATE files SET outcome = $3, entry_number = 0 WHERE tenant = $1 AND file_id = $2"
+                           " AND outcome <> 'lost' AND (outcome = 'unresolved' OR file_number = $4)",
+                           {key.tenant, key.file_id, *was_published ? "release" : "lost",
+                            is_missing ? rows[0][kFileColumnCount + 6] : SqlValue(0)}},
+                          make_late_release_insertion(key),
+                          make_copy_check(key)};
+    if (!*was_published && file.record.release) {
+      add_release_loss(statements, rows[0][kFileColumnCount + 6], file.outcome == FileOutcome::Release,
+                       find_product(*file.record.release).value_or(Product()).file_count, guard_.get_wall_time());
+    }
+    ASSIGN_OR_RETURN(const StatementResults results, transactions_.run_write(std::move(statements)));
     if (results[1].changed_row_count == 0)
       return make_error(ErrorCode::Conflict, "{}/{} has no unresolved publication", key.tenant, key.file_id);
   }

@@ -131,8 +131,8 @@ Result<std::vector<Proposal>> read_session_copies(Database& database, std::uint6
 }
 
 Result<> import_orphaned_copies(Database& database, const StoreTable& locations, const CatalogState& state,
-                                const BatchResults& store_results) {
-  if (state.copy_counts.empty()) return {};
+                                const BatchResults& store_results, bool is_recovery) {
+  if (is_recovery && state.copy_counts.empty()) return {};
   // A proposal wins only while no later one exists, so the latest copy has the outcome if the file ID has had any.
   static const std::string kIsOrphan = fmt::format(
       "due_time = 0 AND copies.state IN ('degraded', 'removed') AND attempt_id <> ''"
@@ -143,21 +143,33 @@ Result<> import_orphaned_copies(Database& database, const StoreTable& locations,
       " AND later.file_id = copies.file_id AND later.claim_number > copies.claim_number)"
       " AND NOT EXISTS (SELECT 1 FROM claims WHERE claims.tenant = copies.tenant AND claims.file_id = copies.file_id)",
       std::uint64_t{1} << kClaimSequenceBits, kIsSameFile);
+  const std::string condition = is_recovery ? kIsOrphan : "copies.state = 'orphaned'";
   ASSIGN_OR_RETURN(const auto sessions,
                    database.read_rows({fmt::format("SELECT node_id, session_id, nonce, archive_store_id FROM sessions"
                                                    " WHERE session_id IN (SELECT session_id FROM copies WHERE {})"
                                                    " ORDER BY session_id",
-                                                   kIsOrphan)}));
+                                                   condition)}));
   for (const SqlRow& row : sessions) {
     ASSIGN_OR_RETURN(const SealedJournal journal,
                      find_journal(locations, state, store_results, parse_session_name(row), row[3].get_unsigned()));
     ASSIGN_OR_RETURN(
         const auto orphans,
         database.read_rows(
-            {fmt::format("SELECT attempt_id FROM copies WHERE session_id = $1 AND {}", kIsOrphan), {row[1]}}));
+            {fmt::format("SELECT attempt_id FROM copies WHERE session_id = $1 AND {}", condition), {row[1]}}));
     std::set<std::string> attempt_ids;
     for (const SqlRow& orphan : orphans) attempt_ids.insert(orphan[0].get_text());
+    const std::size_t store_index = row[3].get_unsigned();
+    const bool is_deferred =
+        journal.proposals.empty() && state.stores.at(store_index).is_in_service() && !store_results[store_index];
+    if (is_deferred && !is_recovery) continue;
     Statements statements;
+    if (is_deferred || !is_recovery) {
+      statements.push_back(
+          {fmt::format(
+               "UPDATE copies SET state = $2, due_time = 0 WHERE session_id = $1 AND copies.state <> 'removed' AND {}",
+               condition),
+           {row[1], is_deferred ? "orphaned" : "degraded"}});
+    }
     FileInsertions insertions(statements);
     for (const Proposal& copy : journal.proposals) {
       if (!attempt_ids.contains(copy.copy_attempt_id)) continue;

@@ -4,6 +4,7 @@
 //   stored    Its file had two copies at the last check.
 //   degraded  It is journaled, but its file may have fewer copies.
 //   single    It has no object, and marks a file that was released with one copy, but should have two.
+//   orphaned  Its file may be published, but only its failed store has the record. Its file ID gets no claim.
 //   removed   Only the record remains, because the file is taken or cancelled.
 //   obsolete  Its object and the row are to be deleted. Without a due_time, it is the record of a lost file.
 #pragma once
@@ -34,10 +35,10 @@ Result<bool> mark_single_files(Database& database, const CatalogState& state, Wa
 /// Returns the copies of a session that belong to a row of `files`, for its archive.
 Result<std::vector<Proposal>> read_session_copies(Database& database, std::uint64_t session_id);
 /// Gives each file ID whose store has lost its latest proposal the outcome in that proposal's copy, without a
-/// publication. It must follow the closure of the sessions of earlier epochs. It omits the stores that have
-/// failed in `store_results`. Idempotent.
+/// publication. It must follow the closure of the sessions of earlier epochs. A copy whose store has failed in
+/// `store_results` becomes 'orphaned'. Without `is_recovery`, it imports only such copies. Idempotent.
 Result<> import_orphaned_copies(Database& database, const StoreTable& locations, const CatalogState& state,
-                                const BatchResults& store_results);
+                                const BatchResults& store_results, bool is_recovery = true);
 /// Returns the number of files that lack a copy, or have one in a store of `failed_indices`.
 Result<std::uint64_t> count_degraded_files(Database& database, const std::set<std::size_t>& failed_indices);
 

@@ -21,6 +21,7 @@ constexpr char kClaimInsertion[] =
     " WHERE NOT EXISTS (SELECT 1 FROM files WHERE tenant = $3 AND file_id = $4 AND outcome <> 'lost')"
     " AND NOT EXISTS (SELECT 1 FROM claims WHERE tenant = $3 AND file_id = $4"
     " AND (state = 'pinned' OR claims.claim_number = catalog_state.claim_number))"
+    " AND NOT EXISTS (SELECT 1 FROM copies WHERE tenant = $3 AND file_id = $4 AND state = 'orphaned')"
     " AND NOT EXISTS (SELECT 1 FROM cancelled_products WHERE tenant = $3 AND product = $5)";
 // The parameters of these are a session's ID and a range of proposal numbers.
 constexpr char kEarlierClaimRevocation[] =

@@ -115,7 +115,7 @@ CREATE TABLE IF NOT EXISTS copies (
   origin_store_id BIGINT NOT NULL,      -- These two are those of the proposal. The claim is 0 in the state 'staging'.
   claim_number BIGINT NOT NULL,
   product TEXT NOT NULL,
-  state TEXT NOT NULL CHECK (state IN ('staging', 'stored', 'degraded', 'single', 'removed', 'obsolete')),
+  state TEXT NOT NULL CHECK (state IN ('staging', 'stored', 'degraded', 'single', 'orphaned', 'removed', 'obsolete')),
   due_time BIGINT,                      -- Of the next check. NULL once the content is no longer needed.
   absence_time BIGINT NOT NULL,         -- Since when the checks have not found the original, or 0.
   scrub_time BIGINT NOT NULL,           -- From when a check also hashes the content. 0 once a reader has found damage.
@@ -123,6 +123,7 @@ CREATE TABLE IF NOT EXISTS copies (
 ) /* WITHOUT ROWID */;
 CREATE INDEX IF NOT EXISTS due_copies ON copies (due_time) WHERE due_time IS NOT NULL;
 CREATE INDEX IF NOT EXISTS degraded_copies ON copies (tenant) WHERE state IN ('degraded', 'single');
+CREATE INDEX IF NOT EXISTS orphaned_copies ON copies (tenant, file_id) WHERE state = 'orphaned';
 CREATE INDEX IF NOT EXISTS copies_by_session ON copies (session_id);
 CREATE INDEX IF NOT EXISTS copies_by_product ON copies (tenant, product) WHERE product <> '';
 

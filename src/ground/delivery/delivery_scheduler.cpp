@@ -2,7 +2,7 @@
 
 #include "ground/delivery/ending_events.hpp"
 #include "ground/delivery/product_delivery.hpp"
-#include "ground/delivery/products.hpp"
+#include "ground/store/products.hpp"
 
 namespace crossflow {
 namespace {

@@ -1,7 +1,7 @@
 #include "ground/delivery/path_selector.hpp"
 
 #include "base/crypto/sha256.hpp"
-#include "ground/delivery/products.hpp"
+#include "ground/store/products.hpp"
 
 namespace crossflow {
 namespace {

@@ -5,7 +5,7 @@
 
 #include "base/core/json_text.hpp"
 #include "base/naming/product_metadata.hpp"
-#include "ground/delivery/products.hpp"
+#include "ground/store/products.hpp"
 
 namespace crossflow {
 namespace {
@@ -20,9 +20,12 @@ Result<nlohmann::json> list_missing_files(const CatalogReader& reader, const std
       const auto rows,
       reader.read_rows(
           {"SELECT file_id, name, state FROM acceptances WHERE tenant = $1 AND product = $2 AND product <> ''"
-           " UNION ALL SELECT file_id, (SELECT name FROM releases JOIN files USING (file_number)"
-           " WHERE releases.tenant = $1 AND sequence = deliveries.sequence), 'released' FROM deliveries"
-           " WHERE tenant = $1 AND product = $2 AND product <> '' AND location IS NULL ORDER BY 1",
+           " UNION ALL SELECT file_id, name, 'released' FROM (SELECT file_id, (SELECT name FROM releases JOIN files "
+           "USING (file_number)"
+           " WHERE releases.tenant = $1 AND sequence = deliveries.sequence AND outcome <> 'lost') AS name FROM "
+           "deliveries"
+           " WHERE tenant = $1 AND product = $2 AND product <> '' AND location IS NULL) AS waiting WHERE name IS NOT "
+           "NULL ORDER BY 1",
            {tenant, product}}));
   std::set<std::string> delivered_names;
   for (const auto& [file_id, name] : names) delivered_names.insert(name);

@@ -2,11 +2,11 @@
 
 #include <nlohmann/json.hpp>
 
-#include "base/core/field_parser.hpp"
 #include "base/core/json_text.hpp"
 #include "base/core/timestamp.hpp"
 #include "ground/queries/arrival_estimate.hpp"
 #include "ground/queries/release_query.hpp"
+#include "ground/store/products.hpp"
 
 namespace crossflow {
 namespace {
@@ -21,6 +21,7 @@ constexpr char kReleased[] = "released";
 struct FileProgress {
   AcceptanceRow row;
   std::uint64_t sent_bytes = 0;
+  std::string replaced_id;
   std::optional<WallTime> report_time;  // Only for an open file.
   std::optional<WallTime> estimated_time;
 };
@@ -35,16 +36,14 @@ void add_release(const ListedRelease& listed, Members& members) {
   AcceptanceRow row{.key = listed.record.key.file,
                     .satellite = release.satellite,
                     .name = release.name,
+                    .product = {.file_count = find_product(release).value_or(Product()).file_count},
                     .size = release.size,
                     .accept_time = release.accept_time,
                     .deadline = release.deadline,
-                    .state = kReleased,
+                    .state = listed.is_missing ? "missing" : kReleased,
                     .end_time = release.release_time};
-  if (const auto entry = release.metadata.find(kProductFileCountKey); entry != release.metadata.end()) {
-    std::string_view text = entry->second;
-    take_number(text, ' ', row.product.file_count);
-  }
-  members.insert_or_assign(listed.record.key.file.file_id, FileProgress{std::move(row), release.size});
+  const std::string replaced_id = release.metadata.contains(kReplacedIdKey) ? release.metadata.at(kReplacedIdKey) : "";
+  members.insert_or_assign(listed.record.key.file.file_id, FileProgress{std::move(row), release.size, replaced_id});
 }
 
 Result<> add_acceptances(const CatalogReader& catalog, const AcceptanceFilter& filter, Members& members) {
@@ -109,6 +108,20 @@ Result<> add_estimates(const CatalogReader& catalog, const std::string& tenant, 
   return {};
 }
 
+/// Counts as the delivery does for product.completed.
+std::uint64_t count_releases(const Members& members) {
+  std::vector<std::string> file_ids;
+  std::map<std::string, std::string> replaced_ids;
+  std::map<std::string, std::string> names;
+  for (const auto& [file_id, file] : members) {
+    if (file.row.state != kReleased) continue;
+    file_ids.push_back(file_id);
+    names[file_id] = file.row.name;
+    if (!file.replaced_id.empty()) replaced_ids[file_id] = file.replaced_id;
+  }
+  return count_distinct_files(file_ids, replaced_ids, names);
+}
+
 Json encode_file(const FileProgress& file) {
   const AcceptanceRow& row = file.row;
   const bool is_described = !row.satellite.empty();
@@ -137,7 +150,7 @@ Result<std::string> query_progress(const CatalogReader& catalog, const FileKey& 
   RETURN_IF_ERROR(add_estimates(catalog, key.tenant, now, members));
   std::vector<const FileProgress*> files;
   std::uint64_t file_count = 1;
-  std::uint64_t released_count = 0;
+  const std::uint64_t released_count = count_releases(members);
   std::uint64_t open_count = 0;
   std::uint64_t estimated_count = 0;
   std::uint64_t size = 0;
@@ -146,7 +159,6 @@ Result<std::string> query_progress(const CatalogReader& catalog, const FileKey& 
   for (const auto& [file_id, file] : members) {
     files.push_back(&file);
     if (is_product) file_count = std::max(file_count, file.row.product.file_count);
-    released_count += file.row.state == kReleased ? 1 : 0;
     open_count += file.row.end_time ? 0 : 1;
     estimated_count += file.estimated_time ? 1 : 0;
     size += file.row.size;

@@ -34,6 +34,10 @@ telemetry::TransferEntry to_entry(const AcceptanceRow& row, const SatelliteRepor
 TransferCoverage merge_acceptances(const AcceptanceList& list, const std::optional<std::string>& node, WallTime now,
                                    FleetSnapshot& snapshot) {
   std::set<std::pair<std::string, FileKey>> listed_files;
+  std::set<FileKey> lost_keys;  // A store can lose a file after its receipt.
+  for (const AcceptanceRow& row : list.rows) {
+    if (row.state == "lost") lost_keys.insert(row.key);
+  }
   for (NodeTelemetry& telemetry : snapshot.nodes) {
     const auto report = list.reports.find(telemetry.name);
     const bool is_recorded = report != list.reports.end() && report->second.complete_time;
@@ -41,7 +45,13 @@ TransferCoverage merge_acceptances(const AcceptanceList& list, const std::option
     if (!is_recorded || snapshot.time <= std::max(telemetry.stale_time, telemetry.details_time + kContactTimeout))
       *details = *telemetry.details;
     if (is_recorded) details->clear_unlisted_count();
-    for (const telemetry::TransferEntry& entry : details->transfers())
+    auto& entries = *details->mutable_transfers();
+    const auto is_lost = [&](const telemetry::TransferEntry& entry) {
+      return entry.state() == to_string(TransferState::Acknowledged) &&
+             lost_keys.contains({entry.tenant(), entry.file_id()});
+    };
+    entries.erase(std::remove_if(entries.begin(), entries.end(), is_lost), entries.end());
+    for (const telemetry::TransferEntry& entry : entries)
       listed_files.insert({telemetry.name, {entry.tenant(), entry.file_id()}});
     telemetry.details = details;
   }

@@ -9,8 +9,8 @@
 #include "ground/catalog/file_rows.hpp"
 #include "ground/catalog/journal.hpp"
 #include "ground/delivery/delivery_table.hpp"
-#include "ground/delivery/products.hpp"
 #include "ground/queries/entitlement_groups.hpp"
+#include "ground/store/products.hpp"
 
 namespace crossflow {
 namespace {

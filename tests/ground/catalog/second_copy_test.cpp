@@ -151,6 +151,32 @@ TEST_P(SecondCopyTest, ReleaseSurvivesTheLossOfAnyStoreAfterAPowerLossAtEveryOpe
   }
 }
 
+TEST_P(SecondCopyTest, CopyInAFailedStoreKeepsAFileOfALostStoreFromASecondPublication) {
+  int orphan_count = 0;
+  const auto check_site = [&](int /*count*/) {
+    const StoreIndices publishers = list_publishers();
+    if (publishers.empty() || site->count_rows("files") > 0) return;
+    ++orphan_count;
+    const auto copies = require_value(site->catalog.get_database().read_rows({"SELECT store_id FROM copies"}));
+    require_value(remove_tree(*site->observer, CatalogSite::get_directory(*publishers.begin())));
+    site->failing_directory = CatalogSite::get_directory(copies.at(0)[0].get_unsigned());
+    std::ignore = store->get_guard().retire_store(*publishers.begin(), /*is_lost=*/true);
+    repair_copies();
+    site->failing_directory.clear();
+    for (int count = 0; count < 2; ++count) {
+      for (std::size_t index = 0; index < 3; ++index) std::ignore = store->get_guard().check_store(index);
+      require_value(store->get_guard().check_catalog());
+      std::ignore = kSmallFile.deliver_file(*store);
+    }
+    repair_copies();
+    EXPECT_TRUE(kSmallFile.deliver_file(*store));
+    EXPECT_THAT(list_publishers(), testing::IsEmpty());
+    EXPECT_EQ(list_holders(kSmallFile).size(), 2);
+  };
+  interrupt_at_every_operation([] {}, [&] { std::ignore = kSmallFile.deliver_file(*store); }, check_site);
+  EXPECT_TRUE(orphan_count > 0 || GetParam() != "ddd");
+}
+
 TEST_P(SecondCopyTest, RepairResumesAfterAPowerLossAtEveryOperation) {
   interrupt_at_every_operation(
       [&] { lose_store(require_value(kLargeFile.deliver_file(*store)).store_index, /*loses_catalog=*/false); },

@@ -155,8 +155,8 @@ TEST(AcceptanceTest, CatalogTakesNoBatchThatARelayHasChangedSignedOrReplayed) {
                       }),
             1U);
   EXPECT_EQ(run_relay(100, [](auto&) {}), 2U);
-  ASSERT_TRUE(
-      declare_files_lost(simulation.get_catalog().get_database(), relay.satellite, /*is_only_missing=*/false, WallTime(1s)));
+  ASSERT_TRUE(declare_files_lost(simulation.get_catalog().get_database(), relay.satellite, /*is_only_missing=*/false,
+                                 WallTime(1s)));
   const WallTime report_time = read_queued_files(simulation, "alpha").reports.at(relay.satellite).time;
   EXPECT_EQ(run_relay(30, [&](auto& batch) { batch = first_batch.value(); }), 0U);
   EXPECT_EQ(read_queued_files(simulation, "alpha").reports.at(relay.satellite).time, report_time);

@@ -1,4 +1,4 @@
-#include "ground/delivery/products.hpp"
+#include "ground/store/products.hpp"
 
 #include <set>
 
