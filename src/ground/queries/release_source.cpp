@@ -62,6 +62,11 @@ bool is_same_catalog(const std::string& first_location, const std::string& secon
   return first_location == second_location || std::filesystem::equivalent(first_location, second_location, error);
 }
 
+/// Any machine can read a bucket, but only one has its SQLite file.
+bool is_absent_file(const std::string& catalog_location) {
+  return !is_postgres_uri(catalog_location) && get_posix_file_system().has_path(catalog_location) == false;
+}
+
 /// Adds what the record .crossflow/catalog of `store` says.
 Result<> add_store(BlobStore& store, CatalogAddress& address) {
   ASSIGN_OR_RETURN(const auto record, store.read_record("catalog"));
@@ -117,6 +122,13 @@ Result<CatalogAddress> find_catalog(const ReleaseOptions& options) {
   ASSIGN_OR_RETURN(BlobStore* const first_store, stores.get_store(options.stores[0]));
   if (!options.catalog) {
     const Result<bool> is_store = has_catalog_store(*first_store);
+    // The first store may be down or lost. Every other one names the catalog too, but has no tenant's log.
+    if (!is_store.value_or(false) && options.stores.size() > 1) {
+      ReleaseOptions remaining_options = options;
+      remaining_options.stores.erase(remaining_options.stores.begin());
+      Result<CatalogAddress> other = find_catalog(remaining_options);
+      if (other && !other->tenant_store && !is_absent_file(*other->location)) return other;
+    }
     if (!is_store)
       return make_error(is_store.error().code, "store {}: {}", options.stores[0], is_store.error().message);
     if (!*is_store) return make_error(ErrorCode::NotFound, "{} is not a delivery store", options.stores[0]);
@@ -207,10 +219,8 @@ Result<> OpenCatalog::check_store(const ListedRelease& release) {
 Result<std::unique_ptr<ReleaseSource>> open_release_source(const CatalogAddress& address,
                                                            const ReleaseOptions& options) {
   if (options.api_url) return open_api_source(options);
-  // Any machine can read a bucket, but only one has its SQLite file.
   const bool lacks_catalog = address.is_from_store && address.location && options.stores[0].starts_with(kS3Scheme) &&
-                             !is_postgres_uri(*address.location) && !options.socket_path &&
-                             get_posix_file_system().has_path(*address.location) == false;
+                             !options.socket_path && is_absent_file(*address.location);
   if ((address.tenant_store || lacks_catalog) && options.tenant) {
     if (lacks_catalog)
       fmt::print(stderr,
