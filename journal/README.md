@@ -81,6 +81,7 @@ Before [One ledger](one-ledger.md), the ledger consisted of files in the stores.
 - [Any ground node takes any batch](backhaul.md)
 - [One backhaul design for every fleet](default-backhaul.md)
 - [A review of slow stores, slow ground nodes and dialing](slow-ground-review.md)
+- [Dialing when addresses change](dialing-review.md)
 - [Slow ground nodes](slow-ground-nodes.md)
 - [The release protocol](release-protocol.md)
 - [SQL drivers, queries and delivery on the catalog](catalog-queries-and-delivery.md)

@@ -143,6 +143,7 @@ class Daemon {
       for (const PortSettings& port : configuration_.node.ports)
         settings.backhaul.rate = std::max({settings.backhaul.rate, port.send_rate, port.receive_rate});
     }
+    if (credentials_.get_identity().role == Role::Station) settings.saved_addresses.emplace(environment_);
     dialer_.emplace(std::move(settings), *node_, *udp_network_, tasks_, faults_);
   }
 

@@ -32,7 +32,7 @@ Result<HostAndPort> split_address(std::string_view text) {
   return HostAndPort{std::string(host), std::string(port_text)};
 }
 
-Result<SocketAddress> resolve_address(const HostAndPort& parts, int family, int flags) {
+Result<std::vector<SocketAddress>> resolve_addresses(const HostAndPort& parts, int family, int flags) {
   const addrinfo hints{
       .ai_flags = flags | AI_NUMERICSERV | AI_V4MAPPED, .ai_family = family, .ai_socktype = SOCK_DGRAM};
   addrinfo* results = nullptr;
@@ -40,10 +40,13 @@ Result<SocketAddress> resolve_address(const HostAndPort& parts, int family, int 
     return make_error(ErrorCode::InvalidArgument, "cannot resolve \"{}\"{}: {}", parts.host,
                       family == AF_INET ? " for an IPv4 listen address" : "", gai_strerror(code));
   }
-  SocketAddress address;
-  std::memcpy(&address.storage, results->ai_addr, std::min<std::size_t>(results->ai_addrlen, sizeof(address.storage)));
+  std::vector<SocketAddress> addresses;
+  for (const addrinfo* entry = results; entry != nullptr; entry = entry->ai_next) {
+    std::memcpy(&addresses.emplace_back().storage, entry->ai_addr,
+                std::min<std::size_t>(entry->ai_addrlen, sizeof(sockaddr_in6)));
+  }
   freeaddrinfo(results);
-  return address;
+  return addresses;
 }
 
 /// Returns an IPv4-mapped address as IPv4, and "" for another family than IPv4 or IPv6.
@@ -60,12 +63,17 @@ Result<SocketAddress> SocketAddress::parse(std::string_view text) { return parse
 
 Result<SocketAddress> SocketAddress::parse_for_family(std::string_view text, int family) {
   ASSIGN_OR_RETURN(const HostAndPort parts, split_address(text));
-  return resolve_address(parts, family, /*flags=*/0);
+  return resolve_addresses(parts, family, /*flags=*/0).map([](const auto& addresses) { return addresses.front(); });
+}
+
+Result<std::vector<SocketAddress>> SocketAddress::resolve_all(std::string_view text, int family) {
+  ASSIGN_OR_RETURN(const HostAndPort parts, split_address(text));
+  return resolve_addresses(parts, family, AI_ALL);
 }
 
 Result<bool> SocketAddress::is_numeric(std::string_view text) {
   ASSIGN_OR_RETURN(const HostAndPort parts, split_address(text));
-  return resolve_address(parts, AF_UNSPEC, AI_NUMERICHOST).has_value();
+  return resolve_addresses(parts, AF_UNSPEC, AI_NUMERICHOST).has_value();
 }
 
 bool is_own_address(const SocketAddress& address, const SocketAddress& listen) {

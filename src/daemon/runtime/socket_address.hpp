@@ -5,6 +5,7 @@
 
 #include <cstring>
 #include <string>
+#include <vector>
 
 #include "base/core/error.hpp"
 
@@ -17,6 +18,8 @@ struct SocketAddress {
   static Result<SocketAddress> parse(std::string_view text);
   /// As parse(), for use with a socket of `family`. For AF_INET6, an IPv4 address becomes a mapped address.
   static Result<SocketAddress> parse_for_family(std::string_view text, int family);
+  /// As parse_for_family(), but returns all addresses of a host name, in the resolver's order of preference.
+  static Result<std::vector<SocketAddress>> resolve_all(std::string_view text, int family);
   /// Checks only the syntax of `text`, and returns whether its host is an IP address, which parse() never blocks on.
   static Result<bool> is_numeric(std::string_view text);
 

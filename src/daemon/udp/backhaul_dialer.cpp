@@ -67,21 +67,23 @@ Result<> BackhaulDialer::dial_ground_nodes() {
                    tasks_.await_result<std::vector<std::string>>([this](TimePoint now) { return release_ports(now); }));
   if (!settings_.backhaul.advertise.empty()) names.insert(names.begin(), settings_.backhaul.advertise);
   std::erase_if(resolutions_, [&](const auto& entry) { return std::ranges::count(names, entry.first) == 0; });
-  std::optional<SocketAddress> advertised_address;
+  std::vector<SocketAddress> advertised_addresses;
   std::vector<std::string> errors;
   for (const std::string& name : names) {
-    const std::optional<Result<SocketAddress>> peer = tasks_.is_closed() ? std::nullopt : resolve_name(name);
-    if (!peer) continue;
-    if (!*peer) {
+    std::optional<LookupResult> peers = tasks_.is_closed() ? std::nullopt : resolve_name(name);
+    if (!peers) continue;
+    if (!*peers) {
       // A node need not resolve its own name, and a removed node's name stays in the records for a while.
-      if (std::ranges::count(settings_.backhaul.seeds, name) > 0) errors.push_back(peer->error().message);
+      if (std::ranges::count(settings_.backhaul.seeds, name) > 0) errors.push_back(peers->error().message);
       continue;
     }
     // All nodes can have the same list of seeds, so one of them may be this node.
-    if (name == settings_.backhaul.advertise) advertised_address = **peer;
-    if (**peer == advertised_address || is_own_address(**peer, *listen_)) continue;
+    if (name == settings_.backhaul.advertise) advertised_addresses = **peers;
+    std::erase_if(**peers, [&](const SocketAddress& peer) {
+      return std::ranges::count(advertised_addresses, peer) > 0 || is_own_address(peer, *listen_);
+    });
     RETURN_IF_ERROR(tasks_.await_result<void>([&](TimePoint now) {
-      dial_address(name, **peer, now);
+      dial_name(name, **peers, now);
       return Result<>();
     }));
   }
@@ -89,8 +91,8 @@ Result<> BackhaulDialer::dial_ground_nodes() {
   return make_error(ErrorCode::Unavailable, "backhaul.seeds: {}", fmt::join(errors, "; "));
 }
 
-std::optional<Result<SocketAddress>> BackhaulDialer::resolve_name(const std::string& name) {
-  const auto resolve = [name, family = listen_->get_family()] { return SocketAddress::parse_for_family(name, family); };
+std::optional<BackhaulDialer::LookupResult> BackhaulDialer::resolve_name(const std::string& name) {
+  const auto resolve = [name, family = listen_->get_family()] { return SocketAddress::resolve_all(name, family); };
   if (SocketAddress::is_numeric(name).value_or(true)) return resolve();
   Resolution& resolution = resolutions_[name];
   const TimePoint now = TimePoint::clock::now();
@@ -104,15 +106,22 @@ std::optional<Result<SocketAddress>> BackhaulDialer::resolve_name(const std::str
   }
   if (resolution.lookup.valid() &&
       resolution.lookup.wait_for(starts_lookup ? kLookupWaitDuration : Duration()) == std::future_status::ready)
-    resolution.address = resolution.lookup.get();
-  return resolution.address;
+    resolution.addresses = resolution.lookup.get();
+  return resolution.addresses;
 }
 
 std::vector<std::string> BackhaulDialer::release_ports(TimePoint now) {
   if (!own_address_.empty()) settings_.publish_address(own_address_, now);
   GroundAddresses addresses = node_.list_ground_addresses(now);
-  for (auto& [index, port] : ports_) {
-    if (!port.peer) continue;
+  if (settings_.saved_addresses) settings_.saved_addresses->merge_addresses(addresses, now);
+  std::vector<PortIndex> indices;
+  for (const auto& [index, port] : ports_) {
+    if (port.peer) indices.push_back(index);
+  }
+  // A session ends the dialing of its name's other addresses.
+  std::ranges::stable_partition(indices, [this](PortIndex index) { return has_session(index); });
+  for (const PortIndex index : indices) {
+    Port& port = ports_.at(index);
     const std::optional<NodeIdentity>& peer = node_.get_link(index).get_status().peer;
     if (peer) port.session_time = now;
     if (port.dialed_address.empty()) {
@@ -137,11 +146,14 @@ std::vector<std::string> BackhaulDialer::release_ports(TimePoint now) {
   return names;
 }
 
-void BackhaulDialer::dial_address(const std::string& name, const SocketAddress& peer, TimePoint now) {
+void BackhaulDialer::dial_name(const std::string& name, const std::vector<SocketAddress>& peers, TimePoint now) {
   for (auto& [index, port] : ports_) {
-    if (port.dialed_address == name && port.peer != peer && !has_session(index)) release_port(index, now);
+    if (port.dialed_address == name && std::ranges::count(peers, port.peer) == 0 && !has_session(index))
+      release_port(index, now);
   }
-  if (!network_.has_port({*listen_, peer})) open_port(peer, name, now);
+  for (const SocketAddress& peer : peers) {
+    if (!network_.has_port({*listen_, peer})) return open_port(peer, name, now);
+  }
 }
 
 void BackhaulDialer::accept_sender(const SocketAddress& sender, TimePoint now) {

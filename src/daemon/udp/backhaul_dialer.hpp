@@ -8,6 +8,7 @@
 
 #include "daemon/runtime/fault_table.hpp"
 #include "daemon/runtime/task_queue.hpp"
+#include "daemon/udp/saved_addresses.hpp"
 #include "daemon/udp/udp_network.hpp"
 #include "node/common/node.hpp"
 
@@ -21,6 +22,7 @@ struct DialerSettings {
   std::vector<PortEndpoints> configured_ports;
   /// Runs on the node's thread in each round, with the address at which a ground node is dialed.
   std::function<void(const std::string&, TimePoint)> publish_address;
+  std::optional<SavedAddresses> saved_addresses;  ///< Only a station needs them, because it has no catalog.
 };
 
 /// Its ports follow the configured ones, and share one socket. A port that is no longer needed stays without an
@@ -38,9 +40,10 @@ class BackhaulDialer {
     std::string dialed_address;         ///< Empty if the peer has dialed.
     TimePoint session_time;             ///< When it last had a session, or got its peer.
   };
+  using LookupResult = Result<std::vector<SocketAddress>>;
   struct Resolution {
-    std::future<Result<SocketAddress>> lookup;     ///< Valid while a lookup runs.
-    std::optional<Result<SocketAddress>> address;  ///< The result of the last lookup that has ended.
+    std::future<LookupResult> lookup;       ///< Valid while a lookup runs.
+    std::optional<LookupResult> addresses;  ///< The result of the last lookup that has ended.
     TimePoint lookup_time = TimePoint::min();
   };
 
@@ -49,17 +52,18 @@ class BackhaulDialer {
   Result<SocketAddress> derive_listen_address();
   Result<> dial_ground_nodes();
   /// Returns nullopt until the first lookup of `name` has ended.
-  std::optional<Result<SocketAddress>> resolve_name(const std::string& name);
+  std::optional<LookupResult> resolve_name(const std::string& name);
 
   /// Frees the ports that are no longer needed, and returns the addresses that lack a session.
   std::vector<std::string> release_ports(TimePoint now);
-  void dial_address(const std::string& name, const SocketAddress& peer, TimePoint now);
+  /// Opens at most one port, so that a name's further addresses are dialed only if the first does not answer at once.
+  void dial_name(const std::string& name, const std::vector<SocketAddress>& peers, TimePoint now);
   void accept_sender(const SocketAddress& sender, TimePoint now);
   void open_port(const SocketAddress& peer, std::string dialed_address, TimePoint now);
   void release_port(PortIndex port, TimePoint now);
   [[nodiscard]] bool has_session(PortIndex port) const;
 
-  const DialerSettings settings_;
+  DialerSettings settings_;  // Constant, except for `saved_addresses`, which only the node's thread uses.
   std::string own_address_ = settings_.backhaul.advertise;  // Constant once the socket is open.
   Node& node_;
   UdpNetwork& network_;

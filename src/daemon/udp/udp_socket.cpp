@@ -284,7 +284,15 @@ std::size_t UdpSocket::send_batches(std::span<SendBuffer::Batch> batches, iovec*
   return failed_count;
 }
 
-std::size_t UdpSocket::handle_send_error(const SendBuffer::Batch& batch, const iovec* pieces, int error_number) {
+std::size_t UdpSocket::handle_send_error(SendBuffer::Batch& batch, iovec* pieces, int error_number) {
+  // The host may have lost the source address. The peer's reply then sets the route's source to the kernel's choice.
+  if (batch.source != LocalAddress{} && (error_number == ENETUNREACH || error_number == EINVAL)) {
+    const LocalAddress source = std::exchange(batch.source, {});
+    SendBuffer::ControlMessages control;
+    const msghdr message = SendBuffer::make_message(batch, pieces, control);
+    batch.source = source;
+    if (sendmsg(descriptor_.get(), &message, 0) >= 0) return 0;
+  }
   std::size_t failed_count = batch.datagram_count;
   // Segmentation fails on a device without checksum offload (EIO), and if a datagram exceeds the path MTU.
   if (batch.datagram_count > 1 && (error_number == EIO || error_number == EINVAL || error_number == EMSGSIZE)) {

@@ -156,7 +156,7 @@ class UdpSocket {
   bool send_staged_batch(SendBuffer::Batch& batch);
   /// These two return the number of failed datagrams.
   std::size_t send_batches(std::span<SendBuffer::Batch> batches, iovec* pieces);
-  std::size_t handle_send_error(const SendBuffer::Batch& batch, const iovec* pieces, int error_number);
+  std::size_t handle_send_error(SendBuffer::Batch& batch, iovec* pieces, int error_number);
 
   FileDescriptor descriptor_;
   std::unique_ptr<SharedState> shared_;  // A pointer, so that the socket is movable.
