@@ -93,7 +93,8 @@ It found no way to remove an unmarked file, another tenant's or one of equal pri
 | Defect | Correction |
 | --- | --- |
 | Where a deletion frees no block, each retry evicted more | See below |
-| After a crash between commit and eviction, the spool stayed overfull, which refuses every tenant | The description records the overdraft, and the index record follows the evictions. A start that rebuilds such a record evicts the lesser of that and the present excess. It waits for the first check, after 10 s, because the published quotas arrive after the spool opens |
+| After a crash between commit and eviction, the spool stayed overfull, which refuses every tenant | The description records the overdraft, and the index record follows the evictions. A start that rebuilds such a record evicts the lesser of that and the present excess. It waits for the client's repetition or the first check, after 10 s, because the published quotas arrive after the spool opens |
+| An eviction that met a write error was dropped. The stricter checker below found that in 2 of about 5,000 trials | The submission fails like an unconfirmed one, and its repetition or the next check evicts |
 | If another tenant's file lowered the default limit during an upload, the evictable files no longer sufficed, so none was evicted: 18.9 MB in a spool of 10 MB | The file then evicts its overdraft |
 | A commit whose overdraft a delivery had repaid evicted for another upload, which could still fail | The granted overdrafts are counted apart from the unrepaid ones |
 | A repetition with `--expire 48h` succeeded for a file that was spooled with `1h` | It is a conflict |
@@ -111,11 +112,12 @@ With SIGKILL at each of nine sync and unlink calls of a submission, under a publ
 
 The check of excessive acceptances had exempted every marked file, so a spool that never evicted passed it (`omitted-eviction`). It now exempts only
 files that were removed. A removed file may end as `conflict` only if an old disk has undone its removal, and such a file must be intact
-again. An old disk suspends the comparison with the catalog only for its own node. The checker newly allows the evictions that complete a crashed submission.
+again. An old disk suspends the comparison with the catalog only for its own node. The checker newly allows the evictions that complete an unanswered submission.
 
 ## What remains
 
 1. The removal trial has no lost store or catalog, and no reserves. Its checker does not require that an eviction was necessary; `EvictionTest` does.
+   It has one known false alarm (seed 603394, if the trial is run for it): an acknowledgement whose sync has failed hides a valid eviction, which is then judged too late.
 2. An eviction frees only bytes. Its record counts against the limits of files and memory until the ground confirms it.
 3. A watch's marker is sent even if its files were evicted. `MarkerDependencies` knows only a hash of the marker's directory, which is enough to delay
    a marker but not to delete one. The rest of a product stays too; evicting whole products would waste less downlink.

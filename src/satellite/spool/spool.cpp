@@ -75,7 +75,7 @@ class DiskSpool final : public Spool, private UploadTarget, private MigrationTar
     }
     if (result && health_.has_faults()) result = prune_missing_names();
     measure_volume();
-    if (!markers_.get_unindexed_records().empty() || !overdrawn_keys_.empty()) needs_check_ = true;
+    if (!markers_.get_unindexed_records().empty() || !get_overdrawn_keys().empty()) needs_check_ = true;
     health_.edit_state([&](SpoolHealth::State& state) {
       state.error = result ? std::nullopt : std::optional(result.error());
       state.has_lost_files = table_.get_totals().lost_record_count > 0;
@@ -249,8 +249,8 @@ class DiskSpool final : public Spool, private UploadTarget, private MigrationTar
 
   /// Durably discards files that together have `byte_count` bytes, or none. Returns their bytes. Requires
   /// update_mutex_.
-  std::uint64_t evict_files(const std::string& tenant, EvictionRight right, std::uint64_t byte_count,
-                            std::optional<std::int64_t> held_sequence = {}) {
+  Result<std::uint64_t> evict_files(const std::string& tenant, EvictionRight right, std::uint64_t byte_count,
+                                    std::optional<std::int64_t> held_sequence = {}) {
     std::vector<SpoolUpdate> updates;
     std::uint64_t evicted_bytes = 0;
     for (SpoolRecord& record : table_.select_evicted_files(tenant, right.priority, byte_count, held_sequence)) {
@@ -259,7 +259,8 @@ class DiskSpool final : public Spool, private UploadTarget, private MigrationTar
       updates.push_back({record.key, record.status, record.handle.sequence});
       evicted_bytes += record.size;
     }
-    if (updates.empty() || !apply_updates(updates)) return 0;
+    if (updates.empty()) return 0;
+    RETURN_IF_ERROR(apply_updates(updates));
     const std::lock_guard lock(mutex_);
     for (SpoolUpdate& update : updates) evicted_keys_.push_back(std::move(update.key));
     has_evicted_keys_ = true;
@@ -270,28 +271,40 @@ class DiskSpool final : public Spool, private UploadTarget, private MigrationTar
     return table_.count_evictable_bytes(tenant, right.priority);
   }
 
-  /// If the limit has fallen too far during the upload, the file evicts only its overdraft. If the evictions fail, or
-  /// too few evictable files remain, the tenant stays above its limit. Requires update_mutex_.
-  void evict_for_file(const SpoolRecord& record, std::uint64_t missing_bytes) {
+  /// If the limit has fallen too far during the upload, the file evicts only its overdraft. If too few evictable files
+  /// remain, the tenant stays above its limit. Requires update_mutex_.
+  Result<> evict_for_file(const SpoolRecord& record, std::uint64_t missing_bytes) {
     const EvictionRight right{record.status.priority, record.accept_time};
     const std::uint64_t evictable_bytes = count_evictable_bytes(record.key.tenant, right);
     if (missing_bytes > evictable_bytes) missing_bytes = std::min(record.overdraft_bytes, evictable_bytes);
-    evict_files(record.key.tenant, right, missing_bytes);
+    const Result<std::uint64_t> evicted_bytes = evict_files(record.key.tenant, right, missing_bytes);
+    const std::lock_guard lock(mutex_);
+    overdrawn_keys_.erase(record.key);
+    if (!evicted_bytes) overdrawn_keys_.insert(record.key);
+    RETURN_IF_ERROR(evicted_bytes);
+    return {};
   }
 
-  void settle_overdraft(const SpoolRecord& record) {
+  Result<> settle_overdraft(const SpoolRecord& record) {
+    if (record.overdraft_bytes == 0) return {};
     const std::lock_guard lock(update_mutex_);
-    evict_for_file(record, space_.count_missing_bytes(record.key.tenant, record.overdraft_bytes));
+    Result<> result = evict_for_file(record, space_.count_missing_bytes(record.key.tenant, record.overdraft_bytes));
     space_.end_overdraft(record.key.tenant, record.overdraft_bytes);
+    return result;
   }
 
-  /// Runs at the first check after a start, because the published quotas are unknown at the start itself.
-  void resume_evictions() {
-    for (const FileKey& key : std::exchange(overdrawn_keys_, {})) {
-      const std::optional<SpoolRecord> record = table_.find_record(key);
-      if (record && record->status.state == SpoolState::Active)
-        evict_for_file(*record, std::min(record->overdraft_bytes, space_.count_missing_bytes(key.tenant, 0)));
-    }
+  /// Completes the evictions that a crash or an error has interrupted. A start itself cannot, because the published
+  /// quotas arrive after it. Requires update_mutex_.
+  Result<> resume_evictions(const FileKey& key) {
+    if (const std::lock_guard lock(mutex_); !overdrawn_keys_.contains(key)) return {};
+    const SpoolRecord record = table_.find_record(key).value_or(SpoolRecord{key});
+    const std::uint64_t overdraft_bytes = record.status.state == SpoolState::Active ? record.overdraft_bytes : 0;
+    return evict_for_file(record, std::min(overdraft_bytes, space_.count_missing_bytes(key.tenant, 0)));
+  }
+
+  std::set<FileKey> get_overdrawn_keys() {
+    const std::lock_guard lock(mutex_);
+    return overdrawn_keys_;
   }
 
   /// Returns the free bytes and the spool's content, whose sum an eviction keeps if it frees its blocks.
@@ -315,7 +328,8 @@ class DiskSpool final : public Spool, private UploadTarget, private MigrationTar
     ASSIGN_OR_RETURN(const std::uint64_t free_bytes, volume_.get_free_bytes());
     const std::uint64_t missing_bytes = subtract_saturating(byte_count + margin_bytes, free_bytes);
     RETURN_IF_ERROR(volume_.reserve_bytes(byte_count, margin_bytes, missing_bytes));
-    const std::uint64_t evicted_bytes = evict_files(tenant, right, missing_bytes, held_blocks_.last_sequence);
+    const std::uint64_t evicted_bytes =
+        evict_files(tenant, right, missing_bytes, held_blocks_.last_sequence).value_or(0);
     if (evicted_bytes < missing_bytes) {
       volume_.release_bytes(byte_count);
       if (held_blocks_.last_sequence != 0)
@@ -374,7 +388,7 @@ class DiskSpool final : public Spool, private UploadTarget, private MigrationTar
     if (has_index_error_.exchange(false)) compact_index();  // The new file avoids a bad block.
     if (const auto records = markers_.get_unindexed_records(); records.empty() || commit_to_index(records))
       markers_.remove_markers();
-    resume_evictions();
+    for (const FileKey& key : get_overdrawn_keys()) std::ignore = resume_evictions(key);
     check_held_blocks();
     return {};
   }
@@ -463,8 +477,8 @@ class DiskSpool final : public Spool, private UploadTarget, private MigrationTar
     file.is_stored = true;
     space_.restore_amount(key.tenant, {.memory_bytes = file.record.estimate_memory_bytes()});
     Result<> result = sync_content_name(file.record, file.marker_result);
-    if (file.record.overdraft_bytes > 0) settle_overdraft(file.record);
-    result = finish_confirmation({file.record}, result);
+    const Result<> eviction_result = settle_overdraft(file.record);
+    result = finish_confirmation({file.record}, result ? eviction_result : result);
     if (damaged) free_contents({{key, {damaged->record.handle, get_charge(*damaged), /*is_final=*/true}}});
     volume_.refill_reserve();
     const std::lock_guard lock(mutex_);
@@ -476,13 +490,16 @@ class DiskSpool final : public Spool, private UploadTarget, private MigrationTar
 
   /// Requires the lock of `key`.
   Result<> repeat_confirmation(const FileKey& key) {
-    if (const std::lock_guard lock(mutex_); !unconfirmed_keys_.contains(key)) return {};
+    if (const std::lock_guard lock(mutex_); !unconfirmed_keys_.contains(key) && !overdrawn_keys_.contains(key))
+      return {};
     const std::lock_guard lock(update_mutex_);
     RETURN_IF_ERROR(require_volume());
     const std::optional<StoredRecord> stored = table_.start_update(key);
     if (!stored) return {};
-    const Result<> result = volume_.run_with_reserve([&] { return packs_.rewrite_entry(stored->record.handle); });
-    return finish_confirmation(*stored, sync_content_name(stored->record, result));
+    Result<> result = sync_content_name(
+        stored->record, volume_.run_with_reserve([&] { return packs_.rewrite_entry(stored->record.handle); }));
+    if (result) result = resume_evictions(key);
+    return finish_confirmation(*stored, result);
   }
 
   Result<> sync_content_name(const SpoolRecord& record, const Result<>& marker_result) {
@@ -692,8 +709,7 @@ class DiskSpool final : public Spool, private UploadTarget, private MigrationTar
   std::atomic<bool> has_index_error_ = false;  // Since the last compaction that such an error has caused.
   PackStore packs_;
   SpoolIndex index_;
-  OutcomeMarkers markers_;  // Guarded by update_mutex_, as are the next two.
-  std::vector<FileKey> overdrawn_keys_;
+  OutcomeMarkers markers_;  // Guarded by update_mutex_, as is held_blocks_.
   HeldBlocks held_blocks_;
   HeldImports held_;
   RecordTable table_;
@@ -706,6 +722,7 @@ class DiskSpool final : public Spool, private UploadTarget, private MigrationTar
   std::mutex mutex_;          // Guards the members below.
   std::set<FileKey> unconfirmed_keys_;
   std::set<FileKey> unreported_keys_;
+  std::set<FileKey> overdrawn_keys_;  // Their evictions are incomplete.
   std::vector<FileKey> evicted_keys_;
   std::vector<std::string> unremoved_paths_;
   std::vector<std::unique_ptr<File>> unlinked_files_;

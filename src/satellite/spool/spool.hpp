@@ -219,7 +219,8 @@ class Spool {
   virtual Result<std::shared_ptr<void>> reserve_memory(const std::string& tenant, std::uint64_t byte_count) = 0;
 
   /// Succeeds once the file's entry, commit marker, name and index record are all durable, so that no single damage can
-  /// hide its acceptance. Otherwise fails with Unavailable. A repeated submission needs this before it succeeds.
+  /// hide its acceptance, and its evictions are complete. Otherwise fails with Unavailable. A repeated submission needs
+  /// this before it succeeds.
   virtual Result<> confirm_file(const FileKey& key) = 0;
   /// Does not block. Returns once each record that the spool holds although its commit_file() has failed.
   virtual std::vector<SpoolRecord> take_unreported_records() = 0;

@@ -391,7 +391,7 @@ class Recovery {
       if (candidate->is_displaced) continue;
       ++recovered_.rebuilt_record_count;
       if (candidate->index_position == 0 && candidate->stored.record.overdraft_bytes > 0)
-        recovered_.overdrawn_keys.push_back(candidate->stored.record.key);
+        recovered_.overdrawn_keys.insert(candidate->stored.record.key);
       recovered_.unconfirmed_keys.insert(candidate->stored.record.key);
       if (!unsynced_packs_.contains(candidate->get_handle().pack)) records.push_back(candidate->stored);
     }

@@ -15,7 +15,7 @@ struct RecoveredSpool {
   std::set<std::string> unidentified_names;  ///< In the content directory. They belong to no record, and are kept.
   std::vector<std::string> read_errors;      ///< Of packs. Those are kept whole.
   std::set<FileKey> unconfirmed_keys;        ///< See Spool::confirm_file().
-  std::vector<FileKey> overdrawn_keys;       ///< A crash may have interrupted their evictions.
+  std::set<FileKey> overdrawn_keys;          ///< A crash may have interrupted their evictions.
   std::uint64_t rebuilt_record_count = 0;    ///< The index lacked them, or had an older status.
   std::uint64_t repaired_entry_count = 0;
 };

@@ -13,7 +13,8 @@ void RemovalAuditor::add_attempt(const ObservedSubmission& attempt) {
   double& start_s = start_times_s_.try_emplace(row, attempt.start_s).first->second;
   start_s = std::min(start_s, attempt.start_s);
   end_times_s_[row] = attempt.end_s;
-  if (attempt.reason == kTerminationReason) interrupted_rows_.insert(row);
+  if (attempt.outcome == SubmissionOutcome::Unanswered) interrupted_rows_.insert(row);
+  if (attempt.outcome == SubmissionOutcome::Accepted) interrupted_rows_.erase(row);
 }
 
 void RemovalAuditor::undo_removals(NodeIndex node, const SpooledCopies& copies) {
@@ -47,7 +48,7 @@ bool RemovalAuditor::may_evict(RowIndex row, const SpooledCopies& copies, const 
   for (const auto& [other_row, end_s] : end_times_s_) {
     if (end_s == to_run_seconds(now)) submitted_rows.insert(other_row);
   }
-  // The next start completes the evictions of a file that a crash has left in the spool.
+  // The spool completes the evictions of a file that a crash or an error has left in it without an answer.
   for (const RowIndex other_row : interrupted_rows_) {
     if (copies.contains(other_row)) submitted_rows.insert(other_row);
   }

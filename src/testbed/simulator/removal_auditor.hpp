@@ -32,7 +32,7 @@ class RemovalAuditor {
   std::set<NodeIndex> restored_nodes_;
   std::map<RowIndex, double> start_times_s_;  // Of the first attempt that was not refused.
   std::map<RowIndex, double> end_times_s_;    // Of the latest such attempt.
-  std::set<RowIndex> interrupted_rows_;       // A crash has ended an attempt.
+  std::set<RowIndex> interrupted_rows_;       // Unanswered, and not accepted since.
   std::set<RowIndex> removed_rows_;
   std::set<RowIndex> undone_rows_;
 };

@@ -40,7 +40,7 @@ void SimulatedClient::connect_node(SatelliteNode& node, VirtualExecutor& executo
 void SimulatedClient::disconnect_node() {
   for (const auto& [index, request] : running_requests_) {
     if (request.action == Action::Submit)
-      attempts_.push_back(make_attempt(request, SubmissionOutcome::Unanswered, kTerminationReason));
+      attempts_.push_back(make_attempt(request, SubmissionOutcome::Unanswered, "the process terminated"));
     due_requests_.emplace(now_, request);
   }
   running_requests_.clear();

@@ -12,8 +12,6 @@
 
 namespace crossflow {
 
-inline constexpr const char* kTerminationReason = "the process terminated";
-
 class SatelliteNode;
 struct AcceptedFile;
 

@@ -233,6 +233,28 @@ TEST_F(EvictionTest, PowerLossAtAnyOperationEvictsExactlyIfTheFileIsStored) {
   EXPECT_THAT(list_evicted_ids(), ElementsAre("0"));
 }
 
+TEST_F(EvictionTest, FileIsConfirmedOnlyAfterItsEvictionsDespiteAnErrorAtAnyOperation) {
+  settings.capacity_bytes = 2'300'000;
+  require_value(restart_process());
+  fill_spool(2);
+  const SimulatedDisk full_disk = disk.take_snapshot();
+  for (int operation_count = 0, remaining_count = -1; remaining_count < 0; ++operation_count) {
+    spool.reset();
+    process.reset();
+    disk = full_disk.take_snapshot();
+    require_value(restart_process());
+    remaining_count = operation_count;
+    process->set_operation_hook([&](std::string_view, const std::string&) {
+      return remaining_count-- <= 0 ? make_error(ErrorCode::Io, "injected") : Result<>();
+    });
+    const bool is_accepted = submit_file({"alert", 500'000, kUrgent}) == "ok";
+    process->set_operation_hook({});
+    const bool is_stored = require_value(spool->find_record({"acme", "alert"})).has_value();
+    if (!is_accepted && is_stored) require_value(spool->confirm_file({"acme", "alert"}));
+    EXPECT_EQ(spool->take_evicted_keys().size(), is_stored ? 1 : 0) << operation_count;
+  }
+}
+
 TEST_F(EvictionTest, ReserveKeepsSpaceFromOtherTenantsAndExceedsTheDefaultLimit) {
   spool->set_quotas({{"acme", 10 * kMegabyte}}, {{"defence", 4 * kMegabyte}});
   fill_spool(6);
