@@ -76,7 +76,7 @@ node state, and ran only this second trial on each of the seeds 300000 to 303999
 | --- | --- |
 | `evicted-unmarked-file` | 85 |
 | `evicted-equal-priority` | 53 |
-| `omitted-eviction` | 30 |
+| `omitted-eviction` | 31 |
 | `unrecorded-eviction` | 66 |
 | `expiry-by-one-clock` | 20 |
 | `removal-overrules-release` | 50 |
@@ -106,8 +106,10 @@ It found no way to remove an unmarked file, another tenant's or one of equal pri
 | Trust one eviction, and make no other among the files of that time until it shows (chosen) | One eviction can be in vain for each start, and for each set of newer files |
 
 An eviction shows if the free bytes plus the spool's content have fallen by less than half of it. Free bytes alone would not do, because the new
-file uses them. Another program's growth in that interval looks like a snapshot, which refuses files but deletes none.
+file uses them. Another program's growth in that interval looks like a snapshot, which refuses files but deletes none. So can XFS's
+speculative preallocation, which added 16 MB to some files of 9 MB. One of about 25 runs with it did not accept a file in time; the test turns it off.
 
+After the corrections, the removal trial passes on each of the seeds 700000 to 703999.
 With SIGKILL at each of nine sync and unlink calls of a submission, under a published quota, the restarted satellite had evicted exactly if it had the new file.
 
 The check of excessive acceptances had exempted every marked file, so a spool that never evicted passed it (`omitted-eviction`). It now exempts only

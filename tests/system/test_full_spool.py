@@ -160,7 +160,8 @@ def test_retries_evict_nothing_until_the_last_eviction_has_freed_its_blocks(flee
 def test_volume_that_frees_blocks_late_evicts_for_each_file(fleet: LocalFleet) -> None:
     image = fleet.directory / "image"
     subprocess.run(["mkfs.xfs", "-q", "-d", f"file,name={image},size=300m"], check=True)
-    source, volume = start_on_volume(fleet, f"-o loop {image}")
+    # By default, XFS preallocates up to 16 MB for some files, which would change the number of evictions.
+    source, volume = start_on_volume(fleet, f"-o loop,allocsize=64k {image}")
     for index in range(4):
         send_file(fleet, f"bulk-{index}", 9_000_000, *EVICTABLE)
     with open(volume / "foreign", "wb") as foreign:
