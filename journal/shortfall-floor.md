@@ -89,7 +89,7 @@ They must stay while a coordinator of 0.3.0 can take part, because all coordinat
 | --- | --- |
 | `quarter_saturated`, with a sleep of 0.8 s in the solver. Each of the five coordinators ran over 350 local rounds | .945 / .886 |
 | `saturated` | .943 / .890 |
-| `faults` | .934 / **.716** |
+| `faults`; with the shortfall of the owed rate, below | .934 / **.716**; .933 / **.742** |
 
 The five cases of `test_rolling_upgrade.py` pass. The violation on `faults` is not new, and the simulator reproduces it: the earlier code gets .744 with polls of 10 ms, and both versions get .80 with 5 ms. With 1 ms, the later one gets .836.
 The tenant has a quarter of the fleet's capacity, in backlogs of a few seconds that its satellites' links often limit. It cannot be repaid then. But each fall of its share takes the advance back, and it repays that debt at a floor of .71.
