@@ -113,12 +113,151 @@ The mesh now keeps its targets, and **both misses arise on the ground.** The dow
 A small file's p99 is almost all between its last byte and its receipt. The hosts of the ground nodes lose 6 to 8% of their incoming packets in the tunnels, and their own sockets dropped fewer than 900 in a run.
 That loss also slows the TCP connections to the stores. Stations raised the fault `ground node` 130 to 176 times in the runs without a fault.
 
+## Why the ground waited
+
+The question, for nine machines: do the uploads' TCP bursts cause the loss into a ground host, and does pacing or another congestion control remove it?
+
+The next question, for 128 machines, since nine did not reproduce the loss: with every placement, request, transaction, bypass and repair logged, why do large files share a store, and where do small files wait?
+
+[The answers](store-choice.md) have their own entry.
+
+## Three further seeds
+
+The question: with that choice of stores, striping from 64 MB and the record of acceptances, do default settings reach the four targets on new seeds?
+The code is fb7072e, and the simulated references are of 18fe718. All five runs had the same machines. All 3,272 files were verified and acknowledged in each, and promises 1, 2, 3 and 5 held.
+
+| Run | Seed | Efficiency | Worst share | Small p99, s | Last receipt, s; over the simulator's | Limit, s | Waiting for a store | Backhaul loss | Taken, %: mean; highest |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 16: a541ae8, polls of 5 ms | 31847 | 0.806 | 0.582 | 23.0 | 200; 1.33 | 138 | 67% | 9.9% | 4; 34 |
+| 17 | 31847 | 0.931 | 0.836 | 2.2 | 155; 1.036 | 138 | 19% | 0.8% | 4; 36 |
+| 18 | 45763 | 0.928 | 0.826 | 2.9 | 136; 1.049 | 122 | 9% | 0.6% | 6; 51 |
+| 19 | 68209 | 0.917 | **0.749** | 2.8 | 149; 1.078 | 129 | 4% | 0.8% | 6; 55 |
+| Median of 17 to 19 | | 0.928 | 0.826 | **2.8** | **1.049** | | | | |
+| 20, with run 5's faults | 68209 | 0.912 | **0.680** | 2.6 | 146; 1.054 | 129 | 11% | 0.6% | 6; 44 |
+| Target; with faults | | 0.92; 0.89 | 0.80 | 2; 5 | 1.04; 1.10 | | | | |
+
+The runs take 1.11 to 1.15 times the limit. The tail has left the ground: in runs 17 and 19, the last five files got their receipts within 1 s of their last bytes. In runs 18 and 20, one file waited 5 and 8 s.
+
+- **Both violations of promise 4 are tenant-07's.** From second 49 to 63, its only backlog was two files on hosts 100 and 46, which lost 50 to 60% of their CPU time in both runs. In that time it got 15 to 50% of its share,
+  and 70 to 95% before. The score uses the emulated links' rates, which such a host cannot fill. The simulator gives that seed 0.916. No run has the same seed on other hosts, so this is an attribution.
+- **The slowest small files** are of three kinds. Some take 2 to 4 s from their first to their last byte, often several from one satellite. Some wait for a write and its hedge, about 1.5 s.
+  Others get their receipt 2 to 4 s after their write has started. One such file in a traced run had a write of 0.08 s, so its receipt was probably lost, and the next query can follow 3 s later.
+- **A byte costs what it did.** A hop takes 3.4 to 3.7 CPU s/GB, against 3.5 for a541ae8, and a ground node 7.3 to 7.7, against 8.4. One machine shows 3.6 for a ground node at the same rate. The difference is not traced; 40 stations, 31 peers and the checks of 32 stores are candidates.
+- Stations raised the fault `ground node` 12 to 48 times in the runs without a fault, against 130 to 176 before.
+
 ### What remains
 
-1. Run 9dd2343 and today's code on the same machines, to tell a regression of the stores' wait from the cluster. Export each store's write latency first.
-2. Move a queued file to another store when that would finish it sooner, instead of below a fixed rate. Repeat a small file's write elsewhere after about 1 s instead of 3.
-3. Count bypasses, and find where their data is lost. Let a source repair at once when its plan leaves it unused capacity.
-4. The catalog's backup in the stores (e1f46d5) and the repeated hedging of small files (b9bfae0) followed these runs.
+1. Ask for a small file's receipt at intervals that start well below 3 s, within the uplink's budget.
+2. Profile a ground node in this fleet, and share the stores' checks ([details](store-choice.md#what-remains)).
+3. Let the score use the rates that a host has achieved, or report them beside a violation.
+
+## Run 17: no fault
+
+| Where the time goes | full_size |
+| --- | --- |
+| Files with a receipt | 3272 of 3272 (319 GB) |
+| Efficiency | 0.931 |
+| Worst share ratio | 0.836 |
+| Decoded; released | 17.3 Gbit/s; 15.1 Gbit/s |
+| Small file, from submission to receipt: median; p99, s | 0.52; 2.23 |
+| Last receipt, s | 155.3 |
+| Limit: all stations receive at their capacity, net of loss, s | 137.9 |
+| Downlinks busy until second 144 | 97.6% |
+| Ground nodes waiting for a store until second 144 | 18.6% |
+| Backhaul packets lost | 0.8% |
+| Packets that the real network lost: all; those to ground nodes | 0.4%; 0.8% |
+| Datagrams that the ground nodes' full sockets dropped | 0 |
+| Hops of a packet | 7.8 |
+
+| Of the 244 satellites with files, the last file was | Half, s | 90% | Last |
+| --- | --- | --- | --- |
+| Accepted | 81.3 | 98.5 | 124.4 |
+| Decoded | 93.7 | 143.4 | 154.8 |
+| Acknowledged | 97.6 | 144.2 | 155.3 |
+
+| Median; p99, s | Up to 10 MB | Up to 1 GB | Larger |
+| --- | --- | --- | --- |
+| Submission to acceptance | 0.01; 0.09 | 0.00; 1.47 | 4.70; 27.52 |
+| Submission to the first decoded byte | 0.07; 0.30 | 9.66; 121.90 | 3.56; 114.99 |
+| First to last byte | 0.07; 0.69 | 2.78; 82.70 | 29.32; 133.46 |
+| Last byte to the receipt | 0.33; 1.83 | 1.11; 4.94 | 2.30; 10.19 |
+| Submission to the receipt | 0.52; 2.23 | 20.33; 125.88 | 70.78; 139.94 |
+
+| Percent of the cores until second 146: mean (highest, on host) | Hosts without ground nodes | Hosts with them | CPU s for each decoded GB |
+| --- | --- | --- | --- |
+| (disk busy) | 2.8 (11.8, 127) | 7.1 (14.8, 27) |  |
+| ground |  | 12.6 (14.1, 18) | 7.39 |
+| idle | 66.3 (83.4, 109) | 31.0 (47.3, 21) |  |
+| idle, waiting for a disk | 0.3 (1.2, 127) | 0.5 (1.1, 27) |  |
+| launcher | 1.7 (5.1, 49) | 0.9 (1.1, 18) | 3.62 |
+| minio |  | 19.1 (25.4, 8) | 11.23 |
+| other programs and interrupts | 10.6 (21.5, 112) | 29.8 (34.4, 7) | 36.29 |
+| postgres | 0.3 (27.2, 127) |  | 0.50 |
+| satellite | 14.7 (37.2, 77) |  | 26.17 |
+| station | 2.4 (12.5, 121) |  | 4.34 |
+| taken by the hypervisor | 3.7 (36.0, 90) | 6.1 (29.3, 18) | 10.13 |
+
+| The last files | Satellite | Size | Submitted, s | First byte | Last byte | Receipt |
+| --- | --- | --- | --- | --- | --- | --- |
+| row-371 | sat-0431 | 466 MB | 30.5 | 101.9 | 154.8 | 155.3 |
+| row-207 | sat-0461 | 4.45 GB | 17.1 | 20.7 | 154.1 | 154.4 |
+| row-1025 | sat-0285 | 1.97 GB | 80.2 | 127.2 | 152.6 | 153.0 |
+| row-1107 | sat-0371 | 388 MB | 86.1 | 136.7 | 152.4 | 152.7 |
+| row-1262 | sat-0398 | 1.77 GB | 99.1 | 129.0 | 152.3 | 152.7 |
+
+## Run 20: with faults
+
+| Where the time goes | full_size |
+| --- | --- |
+| Files with a receipt | 3272 of 3272 (295 GB) |
+| Efficiency | 0.912 |
+| Worst share ratio | 0.680 |
+| Decoded; released | 16.7 Gbit/s; 15.6 Gbit/s |
+| Small file, from submission to receipt: median; p99, s | 0.50; 2.57 |
+| Last receipt, s | 145.8 |
+| Limit: all stations receive at their capacity, net of loss, s | 129.4 |
+| Downlinks busy until second 136 | 96.5% |
+| Ground nodes waiting for a store until second 136 | 10.5% |
+| Backhaul packets lost | 0.6% |
+| Packets that the real network lost: all; those to ground nodes | 0.4%; 0.6% |
+| Datagrams that the ground nodes' full sockets dropped | 344 |
+| Hops of a packet | 6.9 |
+
+| Of the 274 satellites with files, the last file was | Half, s | 90% | Last |
+| --- | --- | --- | --- |
+| Accepted | 74.8 | 98.2 | 103.5 |
+| Decoded | 90.6 | 134.4 | 144.1 |
+| Acknowledged | 92.5 | 135.8 | 145.8 |
+
+| Median; p99, s | Up to 10 MB | Up to 1 GB | Larger |
+| --- | --- | --- | --- |
+| Submission to acceptance | 0.01; 0.11 | 0.00; 2.20 | 5.14; 14.91 |
+| Submission to the first decoded byte | 0.07; 0.33 | 10.33; 107.59 | 8.40; 118.01 |
+| First to last byte | 0.07; 1.10 | 3.77; 75.08 | 34.17; 113.72 |
+| Last byte to the receipt | 0.32; 1.87 | 0.72; 4.55 | 1.23; 6.56 |
+| Submission to the receipt | 0.50; 2.57 | 24.83; 117.17 | 59.77; 135.34 |
+
+| Percent of the cores until second 136: mean (highest, on host) | Hosts without ground nodes | Hosts with them | CPU s for each decoded GB |
+| --- | --- | --- | --- |
+| (disk busy) | 3.2 (16.2, 49) | 7.2 (13.5, 24) |  |
+| ground |  | 12.7 (16.2, 17) | 7.66 |
+| idle | 67.3 (89.6, 51) | 33.2 (56.9, 1) |  |
+| idle, waiting for a disk | 0.4 (3.9, 49) | 0.6 (1.5, 24) |  |
+| launcher | 1.8 (5.0, 49) | 0.8 (0.9, 5) | 3.68 |
+| minio |  | 17.2 (22.5, 5) | 10.39 |
+| other programs and interrupts | 9.0 (21.5, 79) | 31.1 (81.7, 0) | 35.15 |
+| postgres | 0.2 (23.2, 127) |  | 0.44 |
+| satellite | 13.5 (35.7, 117) |  | 24.64 |
+| station | 2.3 (11.8, 122) |  | 4.29 |
+| taken by the hypervisor | 5.5 (44.2, 100) | 4.4 (9.7, 5) | 12.63 |
+
+| The last files | Satellite | Size | Submitted, s | First byte | Last byte | Receipt |
+| --- | --- | --- | --- | --- | --- | --- |
+| row-392 | sat-0509 | 395 MB | 29.9 | 131.7 | 137.5 | 145.8 |
+| row-449 | sat-0260 | 496 MB | 34.0 | 137.0 | 144.1 | 144.3 |
+| row-760 | sat-0230 | 2.38 GB | 59.8 | 93.4 | 142.9 | 143.8 |
+| row-1101 | sat-0534 | 1.18 GB | 86.7 | 111.7 | 142.9 | 143.5 |
+| row-398 | sat-0535 | 398 MB | 30.4 | 110.9 | 142.2 | 142.8 |
 
 ## Run 13: no fault
 
@@ -280,15 +419,3 @@ That loss also slows the TCP connections to the stores. Stations raised the faul
 | row-318 | sat-0383 | 493 MB | 24.3 | 122.8 | 148.2 | 148.5 |
 | row-536 | sat-0413 | 428 MB | 41.8 | 137.2 | 146.8 | 147.3 |
 | row-633 | sat-0295 | 484 MB | 48.3 | 123.1 | 145.9 | 147.2 |
-
-## Where the ground hosts lose packets
-
-The question, for nine machines: do the uploads' TCP bursts cause the loss into a ground host, and does pacing or another congestion control remove it?
-
-The next question, for 128 machines, since nine did not reproduce the loss: with every placement, request, transaction, bypass and repair logged, why do large files share a store, and where do small files wait?
-
-[The answers](store-choice.md) have their own entry.
-
-## Three further seeds
-
-The question: with that choice of stores, striping from 64 MB and the record of acceptances, do default settings reach the four targets on new seeds?
