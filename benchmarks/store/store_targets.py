@@ -85,7 +85,7 @@ def add_sources(fleet: LocalFleet, source_count: int, options: argparse.Namespac
 
 
 def measure_drain(
-    ground: Node, sources: list[Node], file_count: int, file_bytes: int, rate_mbps: float
+    ground: Node, sources: list[Node], file_count: int, file_bytes: int, rate_mbps: float = 16_000
 ) -> dict[str, Any]:
     start_cpu_seconds = ground.get_report()["process"]["cpu_seconds"]
     start_time = time.monotonic()
