@@ -40,6 +40,18 @@ about 2,400 acceptances caused 43,000 insertions in 30 s. Transactions took up t
 
 With 100 satellite processes, 8 ground nodes and PostgreSQL, 400 files then took 400 insertions and 19 transactions in 20 s, with 17 ms in statements. I did not repeat the full size.
 
+## Signatures
+
+At first the batches were unsigned, like telemetry. A relay could then send an empty inventory in another satellite's name. That made its files `missing`, and `declare-lost` announced them as lost.
+The satellite now signs each batch, and only the recorder verifies it. A satellite sends at most two batches a second, so the cost does not grow with the rate of files.
+
+- **The certificate** (about 400 bytes) is only in a stream's first batch and in repetitions, because it is several times an idle batch. Another recorder costs one timeout of 4 s.
+- **A signature alone does not stop the replay** of an old stream's first batch, which has the same effect. So a stream names the one that it replaces, which the satellite learns from a refusal. That costs one round trip after a restart.
+  A table of used IDs would grow, and would still admit a stream that a relay has withheld. A declared loss and a restore set the ID to a time instead of 0, which every first batch after a start names.
+- **Confirmations stay unsigned.** After a false one, the catalog refuses the next batch and keeps its time, which a relay can also achieve by dropping.
+
+The test of the slow downlink then recorded all files after 2 s, and released 346 files instead of 348.
+
 ## The table
 
 `acceptances` has the files that are not released. Only the ledger ends a file: one pair of statements applies its outcome, to a batch's rows and to new ledger rows, which a cursor follows once a second. A released file's row is deleted,
@@ -62,6 +74,9 @@ The stores' backup gets only ended rows, and those of a satellite that has been 
 **A loss is not in the ledger.** A cancellation there would give each file exactly one event, but a satellite that returns could then deliver nothing. So `lost` can be followed by a release. A file that a
 new stream lacks becomes `missing`, and raises an alert but no event, because the right volume may still be mounted again.
 
+**A store's loss uses the same row.** `store lost` also lists files that tenants have taken, so such a release is only `missing` to its tenant. `store resolve --as lost` writes the row `lost` in the ledger's transaction.
+An unresolved publication becomes `queued` instead, because its satellite has asked for it, and a new inventory checks that.
+
 **The list in telemetry stays.** It has the wait reasons, works while the catalog is down, and is all that a satellite of a541ae8 sends. Current telemetry overrules a row, and rows replace overdue telemetry.
 
 ## The estimate
@@ -82,6 +97,8 @@ the error relative to the true wait. The first five rows ran on seed 1 at four t
 
 I expected a flow's own grant to predict its files. But a tenant's share moves between its satellites from round to round, so a grant says little. In one run that I inspected, long waits were estimated too long, which fits a share that grows
 as other tenants finish. The slow satellite's smallest files were estimated at 10 to 80 s, and waited for 245 to 320 s.
+The oldest file's eighth of the tenant's share was all of that satellite's links, so it sent its files in the order of acceptance. Without that rate, files of 124 to 470 kB arrived after 12 to 60 s instead of 101 to 313 s.
+c772db7c limits it to half of the links. The table precedes that change.
 
 ## Checks
 
@@ -97,15 +114,25 @@ Seed 3400784 then found a row that stayed `cancelling`: the satellite had finish
 | A vanished file stays queued | 20 |
 | The catalog takes a batch after a gap | 1 in an earlier form, so a unit test checks it |
 
-Other simulations omit the protocol, as they omit telemetry (`records_acceptances`). With it, two tests failed on their fixed seeds. Both hold only for most seeds: `SmallFilesThatWaitForASlowReceiverMoveBeforeTheStationBypassesIt` failed on 11 of 40
-with the batches and on 12 without, and `AHundredSlowTenantsGetTheirShares` on 1 of 10 either way.
+Other simulations omit the protocol, as they omit telemetry (`records_acceptances`). With it, two tests failed on their fixed seeds. Both hold only for most seeds, and the unsigned batches worsened neither:
+
+| Test, from seed 101 | Without the batches | With them |
+| --- | --- | --- |
+| `SmallFilesThatWaitForASlowReceiver...`: failures of 200; the last receipt's median and p90 | 44; 3.51 and 6.63 s | 23; 3.51 and 4.75 s |
+| `AHundredSlowTenants...`: failures of 60; mean efficiency and worst share | 3; 0.9542 and 0.9496 | 2; 0.9541 and 0.9499 |
+
+A review ran 1,000 further seeds, of which two failed:
+
+- **5500176** was the auditor's error. A file was acknowledged, a restore took it from the ledger, and it was submitted again within two batches. A sample now keeps only the files that stay in the spool.
+- **5500373** was a second publication. A store was lost between a publication and its commit, and the store of the copy had one error during the recovery, which skipped the copy for good. Failing that recovery would have
+  let two dead stores block each other's retirement. The copy now becomes `orphaned`, which blocks its file ID until the repair can import it.
 
 ## What remains
 
 1. Measure the record's lag with 600 real satellites under backlog. Each entry is one statement under the write lock, so statements of many rows are the next step.
 2. `fleet transfers`, the fleet's metrics and each estimate scan the open rows, and on SQLite an estimate also its tenant's ended rows. Above 200,000 queued files, a tenant gets no estimate.
 3. The estimate knows neither the contact plan nor the other tenants' backlogs. A satellite out of contact gets none, although the plan has its next pass.
-4. Find out why the slow satellite's small files wait for minutes in `ArrivalEstimateTest`. It may be a fault of the order between satellites.
-5. A file that a store loses after its release gives no `file.lost`, and a tenant's query still calls it released.
-6. Batches and confirmations are not signed, like telemetry. A relay with a valid key can add rows, or keep a satellite's files unknown, but cannot end a file.
-7. Ended rows are never removed, like the ledger's. The page's button for `declare-lost` needs a stale satellite, so a revoked one or missing files need the command.
+4. A relay can understate a batch's age, so a delayed list looks current. A challenge in each confirmation would bound that, if the confirmations were signed.
+5. `declare-lost` and the end of an inventory change all rows of one satellite in one transaction.
+6. Ended rows are never removed, like the ledger's. The page's button for `declare-lost` needs a stale satellite, so a revoked one or missing files need the command.
+7. While a publication is unresolved, a tenant's query does not find the file. `releases list` shows a missing release like any other.

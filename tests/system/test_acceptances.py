@@ -18,7 +18,7 @@ import pytest
 import yaml
 
 from browser import Browser, get_http_status
-from catalog_access import adopt_store, remove_catalog, run_sql
+from catalog_access import adopt_store, refuse_rows, remove_catalog, run_sql
 from fleet_operator import Operator
 from local_fleet import BINARY, LAST_RELEASE_BINARY, REPOSITORY, TENANT, LocalFleet, Node, run_crossflow, wait_until
 from operations_page import serve_page
@@ -266,6 +266,31 @@ def test_a_revoked_satellites_files_outlast_the_loss_of_the_catalog(fleet: Local
     assert "source is silent. Its files are complete as of 2" in operator.run_command("transfers").stdout
 
 
+def test_a_backup_claims_no_complete_list_of_a_satellite_whose_files_it_omits(fleet: LocalFleet) -> None:
+    source, operator = start_chain(fleet, **HELD)
+    source.send_files("-", input="x")
+    wait_for_record(fleet, 1)
+    source.stop(signal.SIGKILL)
+    # The satellite was once silent, and a new store makes the backup save its report again.
+    run_sql(fleet, "UPDATE satellite_reports SET revision = 1, backup_stamp = 0")
+    wait_until(lambda: run_sql(fleet, "SELECT backup_stamp FROM satellite_reports") == ["1"])
+    operator.ground.stop()
+    remove_catalog(fleet)
+    adopt_store(fleet)
+    assert run_sql(fleet, "SELECT COUNT(*) FROM acceptances") == ["0"]
+    assert run_sql(fleet, "SELECT complete_time FROM satellite_reports") == ["0"]
+    assert "no complete list of source" in operator.run_command("transfers").stdout
+
+
+def test_telemetry_counts_the_unlisted_files_of_a_satellite_whose_batches_have_stopped(fleet: LocalFleet) -> None:
+    source, operator = start_chain(fleet, **HELD)
+    wait_until(lambda: [row["complete_time"] is None for row in operator.list_transfers()["satellites"]] == [False])
+    with refuse_rows(fleet, "acceptances", "INSERT", "satellite", "source"):
+        send_product(fleet, "order", {f"scene-{index}": 1 for index in range(300)})
+        run_sql(fleet, "UPDATE satellite_reports SET report_time = report_time - 60000000")
+        wait_until(lambda: (listing := operator.list_transfers())["match_count"] + listing["unlisted_count"] == 300)
+
+
 def test_the_files_of_a_replaced_spool_are_missing_until_they_are_declared_lost(fleet: LocalFleet) -> None:
     source, operator = start_chain(fleet, **HELD)
     source.send_files("--file-id", "old", "-", input="x")
@@ -311,6 +336,9 @@ def test_acceptances_cross_a_relay_and_a_station_of_the_last_release(fleet: Loca
         source.send_files("-", input="x")
         wait_for_record(fleet, row_count)
     assert "no satellite" in Operator(fleet).run_command("declare-lost", "relay-0", exit_code=5).stderr
+    Operator(fleet).wait_for_nodes("relay-0")
+    text = Operator(fleet).run_command("transfers").stdout
+    assert "no complete list of relay-0.\n" in text and "Complete as of" not in text
 
 
 def test_webhooks_announce_an_evicted_and_an_expired_file(fleet: LocalFleet) -> None:

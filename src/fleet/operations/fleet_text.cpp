@@ -136,10 +136,11 @@ std::string format_coverage(const Json& response) {
   std::string text;
   std::set<std::string> times;
   std::size_t silent_count = 0;
+  std::vector<std::string> unreported_names;
   for (const Json& satellite : satellites) {
     const std::string name = get_cell(satellite, "node");
     if (satellite.at("complete_time").is_null()) {
-      text += fmt::format("{} has not yet reported all of its files.\n", name);
+      unreported_names.push_back(name);
     } else if (!satellite.at("is_silent")) {
       times.insert(satellite.at("complete_time"));
     } else if (listed_nodes.contains(name) || satellites.size() == 1) {
@@ -151,7 +152,13 @@ std::string format_coverage(const Json& response) {
   }
   if (silent_count > 0)
     text += fmt::format("{} silent satellites had no such file when they last reported.\n", silent_count);
-  return times.empty() ? text : fmt::format("Complete as of {}.\n{}", *times.begin(), text);
+  if (!times.empty()) {
+    text.insert(0, fmt::format("{} as of {}.\n",
+                               unreported_names.empty() ? "Complete" : "The other satellites' files are complete",
+                               *times.begin()));
+  }
+  if (unreported_names.empty()) return text;
+  return fmt::format("The catalog has no complete list of {}.\n{}", fmt::join(unreported_names, ", "), text);
 }
 
 std::string format_links(const Json& links) {

@@ -88,7 +88,8 @@ const TableBackup kTables[] = {
     {"satellite_reports",
      {"satellite"},
      "revision",
-     "satellite, report_time, unreported_count, complete_time, progress",
+     // Only a silent satellite has all of its rows saved.
+     "satellite, report_time, unreported_count, complete_time * is_silent, progress",
      "satellite_reports WHERE TRUE",
      {"DELETE FROM satellite_reports WHERE satellite = $2",
       "INSERT INTO satellite_reports VALUES ($2, $3, 0, $3, $4, $5, $6, 1, $1, $1)"}}};

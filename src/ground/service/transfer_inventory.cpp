@@ -38,9 +38,16 @@ TransferCoverage merge_acceptances(const AcceptanceList& list, const std::option
   for (const AcceptanceRow& row : list.rows) {
     if (row.state == "lost") lost_keys.insert(row.key);
   }
+  TransferCoverage coverage{.min_match_count = list.rows.size() < list.match_count ? list.match_count : 0};
   for (NodeTelemetry& telemetry : snapshot.nodes) {
     const auto report = list.reports.find(telemetry.name);
-    const bool is_recorded = report != list.reports.end() && report->second.complete_time;
+    if (report == list.reports.end() && static_cast<Role>(telemetry.summary->role()) == Role::Satellite &&
+        node.value_or(telemetry.name) == telemetry.name)
+      coverage.satellites.push_back({telemetry.name, std::nullopt, snapshot.time > telemetry.stale_time});
+    // Telemetry continues without batches after a rollback to 0.3.0.
+    const bool is_recorded =
+        report != list.reports.end() && report->second.complete_time &&
+        (snapshot.time > telemetry.stale_time || now - report->second.time <= kSatelliteSilenceTimeout);
     const auto details = std::make_shared<telemetry::Details>();
     if (!is_recorded || snapshot.time <= std::max(telemetry.stale_time, telemetry.details_time + kContactTimeout))
       *details = *telemetry.details;
@@ -55,7 +62,6 @@ TransferCoverage merge_acceptances(const AcceptanceList& list, const std::option
       listed_files.insert({telemetry.name, {entry.tenant(), entry.file_id()}});
     telemetry.details = details;
   }
-  TransferCoverage coverage{.min_match_count = list.rows.size() < list.match_count ? list.match_count : 0};
   std::map<std::string, telemetry::Details> additions;
   for (const auto& [name, report] : list.reports) {
     if (node && name != *node) continue;
