@@ -45,7 +45,7 @@ With 100 satellite processes, 8 ground nodes and PostgreSQL, 400 files then took
 At first the batches were unsigned, like telemetry. A relay could then send an empty inventory in another satellite's name. That made its files `missing`, and `declare-lost` announced them as lost.
 The satellite now signs each batch, and only the recorder verifies it. A satellite sends at most two batches a second, so the cost does not grow with the rate of files.
 
-- **The certificate** (about 400 bytes) is only in a stream's first batch and in repetitions, because it is several times an idle batch. Another recorder costs one timeout of 4 s.
+- **The certificate** (about 400 bytes) is only in a stream's first batch and in repetitions, because it is several times an idle batch. A recorder that lacks it asks for a repetition; waiting for the timeout of 4 s failed a system test in one of three runs.
 - **A signature alone does not stop the replay** of an old stream's first batch, which has the same effect. So a stream names the one that it replaces, which the satellite learns from a refusal. That costs one round trip after a restart.
   A table of used IDs would grow, and would still admit a stream that a relay has withheld. A declared loss and a restore set the ID to a time instead of 0, which every first batch after a start names.
 - **Confirmations stay unsigned.** After a false one, the catalog refuses the next batch and keeps its time, which a relay can also achieve by dropping.

@@ -53,6 +53,8 @@ def test_every_ground_node_shows_the_satellites(fleet: LocalFleet) -> None:
     assert "has not heard" in operator.run_command("status", "absent", exit_code=5).stderr
     assert "not the socket of" in run_crossflow("fleet", "status", "-s", source.socket_path, exit_code=2).stderr
 
+    # The catalog's record of the file can follow its telemetry.
+    wait_until(lambda: "tenant_open_files" in fleet.nodes["ground"].send_request("GET", "/metrics/fleet").text)
     with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(f"http://{address}/metrics/fleet") as reply:
         metrics = reply.read().decode()
     assert 'crossflow_component_faults{instance="source",component="watch"} 1' in metrics

@@ -95,8 +95,12 @@ void AcceptanceReporter::handle_message(const OperationsMessage& message, TimePo
       !confirmation.ParseFromString(message.payload) || confirmation.stream_id() != batch_->stream_id() ||
       confirmation.number() != batch_->number())
     return;
-  is_confirmed_ = true;
   timeout_.reset_delay();
+  if (confirmation.needs_certificate()) {
+    if (repetition_count_ == 0) send_interval_ = {};
+    return;
+  }
+  is_confirmed_ = true;
   send_interval_ = batch_->entries().empty() && batch_->progress().flows().empty() ? kIdleInterval : kBusyInterval;
   if (confirmation.has_catalog_stream_id()) start_stream(confirmation.catalog_stream_id());
 }

@@ -21,6 +21,13 @@ Duration compute_pause(Duration latency, Duration min_pause) {
   return std::clamp<Duration>(kPauseFactor * latency, min_pause, kMaxWriteInterval);
 }
 
+acceptances::Confirmation make_confirmation(const acceptances::Batch& batch) {
+  acceptances::Confirmation confirmation;
+  confirmation.set_stream_id(batch.stream_id());
+  confirmation.set_number(batch.number());
+  return confirmation;
+}
+
 }  // namespace
 
 AcceptanceRecorder::AcceptanceRecorder(const Credentials& credentials, OperationsRouter& router,
@@ -36,7 +43,7 @@ AcceptanceRecorder::AcceptanceRecorder(const Credentials& credentials, Operation
   router_.add_endpoint(*this);
 }
 
-void AcceptanceRecorder::handle_message(const OperationsMessage& message, TimePoint /*now*/) {
+void AcceptanceRecorder::handle_message(const OperationsMessage& message, TimePoint now) {
   acceptances::SignedBatch signed_batch;
   acceptances::Batch batch;
   if (message.topic != OperationsTopic::Acceptances || !signed_batch.ParseFromString(message.payload) ||
@@ -47,11 +54,16 @@ void AcceptanceRecorder::handle_message(const OperationsMessage& message, TimePo
       *std::next(ids.begin(), batch.recorder_index() % std::ssize(ids)) != credentials_.get_identity().id)
     return;
   const std::string& satellite = message.route.node_name;
-  if (signed_batch.certificate().empty() && certificates_.contains(satellite))
-    signed_batch.set_certificate(certificates_.at(satellite));
+  const bool has_certificate = !signed_batch.certificate().empty();
+  if (!has_certificate && certificates_.contains(satellite)) signed_batch.set_certificate(certificates_.at(satellite));
   const Result<NodeIdentity> signer =
       credentials_.verify(SignaturePurpose::Acceptances, as_byte_view(signed_batch.batch()),
                           as_byte_view(signed_batch.signature()), as_byte_view(signed_batch.certificate()));
+  if (!signer && !has_certificate) {
+    acceptances::Confirmation request = make_confirmation(batch);
+    request.set_needs_certificate(true);
+    router_.send_to_node(OperationsTopic::AcceptanceConfirmation, request.SerializeAsString(), message.route, now);
+  }
   if (!signer || signer->name != satellite) return;
   certificates_[satellite] = signed_batch.certificate();
   const auto [entry, is_new] = messages_.insert_or_assign(satellite, message);
@@ -96,9 +108,7 @@ void AcceptanceRecorder::write_batches(TimePoint now) {
                                                             TimePoint end_time) {
     write_time_ = end_time + compute_pause(end_time - now, kMinWriteInterval);
     for (std::size_t index = 0; results && index < routes.size(); ++index) {
-      acceptances::Confirmation confirmation;
-      confirmation.set_stream_id((*batches)[index].batch.stream_id());
-      confirmation.set_number((*batches)[index].batch.number());
+      acceptances::Confirmation confirmation = make_confirmation((*batches)[index].batch);
       if (!(*results)[index].is_recorded) confirmation.set_catalog_stream_id((*results)[index].stream_id);
       router_.send_to_node(OperationsTopic::AcceptanceConfirmation, confirmation.SerializeAsString(), routes[index],
                            end_time);

@@ -41,7 +41,8 @@ TransferCoverage merge_acceptances(const AcceptanceList& list, const std::option
   TransferCoverage coverage{.min_match_count = list.rows.size() < list.match_count ? list.match_count : 0};
   for (NodeTelemetry& telemetry : snapshot.nodes) {
     const auto report = list.reports.find(telemetry.name);
-    if (report == list.reports.end() && static_cast<Role>(telemetry.summary->role()) == Role::Satellite &&
+    if (report == list.reports.end() && telemetry.summary_time != TimePoint::min() &&
+        static_cast<Role>(telemetry.summary->role()) == Role::Satellite &&
         node.value_or(telemetry.name) == telemetry.name)
       coverage.satellites.push_back({telemetry.name, std::nullopt, snapshot.time > telemetry.stale_time});
     // Telemetry continues without batches after a rollback to 0.3.0.

@@ -94,6 +94,20 @@ TEST(AcceptanceTest, OneOfEightGroundNodesRecordsAndAnotherOneTakesOver) {
   EXPECT_EQ(counts[0].get_unsigned(), counts[1].get_unsigned());
 }
 
+TEST(AcceptanceTest, RestartedRecorderRequestsTheCertificateBeforeTheTimeout) {
+  TestScenario scenario = make_chain_scenario();
+  scenario.duration_s = 100;
+  scenario.add_file(0, 500'000'000, /*start_s=*/15);
+  Simulation simulation(scenario, make_setup(scenario));
+  simulation.run_until(5);
+  SimulatedHost& recorder = simulation.get_hosts()[scenario.get_ground_node(0)];
+  recorder.set_conditions({.is_stopped = true}, to_virtual_time(5));
+  simulation.run_until(6);
+  recorder.set_conditions({}, to_virtual_time(6));
+  simulation.run_until(17);
+  EXPECT_EQ(read_queued_files(simulation, "alpha").match_count, 1U);
+}
+
 /// Changes the batches that a station relays.
 class FaultyRelay final : public OperationsEndpoint {
  public:
