@@ -153,7 +153,8 @@ def test_example_alerts_use_existing_metrics(fleet: LocalFleet) -> None:
     source.settings["watch"] = [{"directory": "absent", "tenant": TENANT}]  # One metric exists only during a fault.
     fleet.start_nodes()
     source.send_files("--wait", "-", input="x")  # Others exist only for a tenant that has had a file.
-    wait_until(lambda: source.get_faults() and "telemetry" in fleet.nodes["ground"].send_request("GET", "/metrics/fleet").text)
+    wait_until(source.get_faults)
+    wait_until(lambda: "telemetry" in fleet.nodes["ground"].send_request("GET", "/metrics/fleet").text)
     metrics = "".join(node.send_request("GET", "/metrics").text for node in fleet.nodes.values())
     metrics += fleet.nodes["ground"].send_request("GET", "/metrics/fleet").text
     used_names = set(re.findall(r"crossflow_\w+", (REPOSITORY / "examples/alerts.yml").read_text()))

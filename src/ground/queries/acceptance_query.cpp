@@ -72,7 +72,8 @@ Result<AcceptanceList> list_acceptances(const CatalogReader& catalog, const Acce
   AcceptanceList list{.match_count = results[1].rows.at(0)[0].get_unsigned()};
   std::ranges::transform(results[0].rows, std::back_inserter(list.rows), parse_acceptance);
   // The query has the order of an index, so that it ends at its limit.
-  std::ranges::sort(list.rows, {}, [](const AcceptanceRow& row) { return std::tie(row.satellite, row.accept_time, row.key); });
+  std::ranges::sort(list.rows, {},
+                    [](const AcceptanceRow& row) { return std::tie(row.satellite, row.accept_time, row.key); });
   for (const SqlRow& row : results[2].rows) {
     SatelliteReport& report = list.reports[row[0].get_text()];
     report = {parse_stored_time(row[1].get_integer()), parse_optional_time(row[2]), row[3].get_unsigned()};
