@@ -414,3 +414,22 @@ def test_a_release_that_its_store_has_lost_is_missing_and_then_announced_as_lost
         wait_until(lambda: select_events(events, "product.completed"))
     assert [(event["file_id"], event["size"]) for event in select_events(events, "file.lost")] == [(scene_id, 10)]
     assert get_progress(fleet, "order")["state"] == "completed"
+
+
+def test_an_unresolved_publication_is_missing_and_then_follows_its_satellites_inventory(fleet: LocalFleet) -> None:
+    _, operator = start_chain(fleet)
+    [file_id] = send_product(fleet, "order", {"scene": 10}).values()
+    wait_until(lambda: not fleet.nodes["source"].get_report()["spool"]["files"])
+    wait_until(lambda: run_sql(fleet, "SELECT COUNT(*) FROM satellite_reports") == ["1"], interval_s=0.2)
+    wait_for_record(fleet, 0)
+    operator.ground.stop()
+    shutil.rmtree(fleet.store_directory / TENANT / file_id)
+    run_sql(fleet, "UPDATE files SET outcome = 'unresolved'")
+    operator.ground.start()
+    for order_id in "order", file_id:
+        wait_until(lambda: [file["state"] for file in get_progress(fleet, order_id).get("files", [])] == ["missing"])
+    run_crossflow("store", "resolve", "--as", "lost", f"{TENANT}/{file_id}", env=operator.environment)
+    assert run_sql(fleet, "SELECT is_event_due FROM acceptances") == ["0"]
+    fleet.nodes["source"].stop()
+    fleet.nodes["source"].start()  # Skips the wait for its next batch.
+    wait_until(lambda: run_sql(fleet, "SELECT state FROM acceptances") == ["missing"], interval_s=0.2)

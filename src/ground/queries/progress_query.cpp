@@ -40,7 +40,7 @@ void add_release(const ListedRelease& listed, Members& members) {
                     .size = release.size,
                     .accept_time = release.accept_time,
                     .deadline = release.deadline,
-                    .state = listed.is_missing ? "missing" : kReleased,
+                    .state = listed.is_missing || listed.outcome != FileOutcome::Release ? "missing" : kReleased,
                     .end_time = release.release_time};
   const std::string replaced_id = release.metadata.contains(kReplacedIdKey) ? release.metadata.at(kReplacedIdKey) : "";
   members.insert_or_assign(listed.record.key.file.file_id, FileProgress{std::move(row), release.size, replaced_id});
@@ -61,11 +61,28 @@ Result<> add_acceptances(const CatalogReader& catalog, const AcceptanceFilter& f
   return {};
 }
 
+/// Neither the releases nor the acceptances have a file whose publication is unresolved. `column` has `key.file_id`.
+Result<> add_unresolved_files(const CatalogReader& catalog, const char* column, const FileKey& key, Members& members) {
+  // The concatenations leave the index of unresolved files as the only one.
+  ASSIGN_OR_RETURN(
+      const auto rows,
+      catalog.read_rows(
+          {fmt::format("SELECT {} FROM {} WHERE outcome = 'unresolved' AND tenant || '' = $1 AND {} || '' = $2",
+                       kFileColumns, kFileTables, column),
+           {key.tenant, key.file_id}}));
+  for (const SqlRow& row : rows) {
+    ASSIGN_OR_RETURN(const ListedRelease release, catalog.parse_release(row));
+    if (release.record.release) add_release(release, members);
+  }
+  return {};
+}
+
 Result<Members> read_product(const CatalogReader& catalog, const FileKey& key) {
   Members members;
   RETURN_IF_ERROR(add_acceptances(
       catalog, {.tenant = key.tenant, .product = key.file_id, .includes_ended = true, .max_count = kMaxFileCount + 1},
       members));
+  RETURN_IF_ERROR(add_unresolved_files(catalog, "product", key, members));
   ReleaseQuery query{.filter = {.tenant = key.tenant, .product = key.file_id}};
   for (bool has_more = true; has_more && members.size() <= kMaxFileCount;) {
     ASSIGN_OR_RETURN(const ReleasePage page, read_release_page(catalog, query));
@@ -82,6 +99,7 @@ Result<Members> read_file(const CatalogReader& catalog, const FileKey& key) {
   Members members;
   RETURN_IF_ERROR(
       add_acceptances(catalog, {.tenant = key.tenant, .file_id = key.file_id, .includes_ended = true}, members));
+  RETURN_IF_ERROR(add_unresolved_files(catalog, "file_id", key, members));
   const Result<ListedRelease> release = find_release(catalog, key);
   if (release) {
     add_release(*release, members);
