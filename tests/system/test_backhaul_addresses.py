@@ -190,3 +190,31 @@ def test_dialing_station_survives_a_new_address_of_the_kernels_nat(fleet, networ
     site.run_script("ip route replace default via 10.0.2.3")
     send_files(fleet, source, "after", 1, 1000)
     assert ":8001" in (fleet.directory / "ground.log").read_text()
+
+
+def test_ground_node_restarts_after_all_its_seeds_were_replaced(fleet):
+    first, second, station = start_two_ground_nodes(fleet)
+    third = add_dialing_node(fleet, "third", "ground", first.settings["listen"])
+    for node in first, station:
+        node.stop()
+    third.start()
+    wait_for_peers(third, "second")
+    second.stop(signal.SIGKILL)
+    move_ground_node(second, "127.0.9.1")
+    second.start()
+    wait_for_peers(second, "third")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it derives its address only at its start")
+def test_ground_node_with_only_configured_ports_keeps_its_peer_at_a_new_address(fleet, network):  # noqa: F811
+    host, _, site = network
+    for name, namespace in ("east", host), ("west", site):
+        # The router stands in for a station that is down.
+        ports = [{"peer": "10.0.1.1:7000", "rate_mbps": 100}]
+        namespace.start_node(fleet.add_node(name, "ground", listen="0.0.0.0:7000", ports=ports))
+    west = fleet.nodes["west"]
+    wait_for_peers(west, "east")
+    host.run_script("""ip address flush dev eth0; ip address add 10.0.1.4/24 dev eth0
+                       ip route replace default via 10.0.1.1""")
+    wait_for_peers(west)
+    wait_until(lambda: list_peers(west) == ["east"], timeout_s=15)

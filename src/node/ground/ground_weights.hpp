@@ -31,7 +31,7 @@ class GroundWeights {
     Duration delay{};             ///< From a batch's arrival at the station until the node returns its credit.
     bool has_progress = false;    ///< It has returned credit since the previous sample.
     bool is_store_bound = false;  ///< It has stated that it withholds credit for a store, which explains any delay.
-    bool fills_uplink = false;    ///< It takes most of the station's capacity, which explains any delay too.
+    bool fills_uplink = false;    ///< It takes most of the uplink, or an equal part, which explains any delay too.
   };
 
   void set_write_load(NodeId node, WriteLoad load, TimePoint now);

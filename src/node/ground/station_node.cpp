@@ -9,6 +9,14 @@
 #include "transfer/format/status_format.pb.h"
 
 namespace crossflow {
+namespace {
+
+bool is_withholding_credit(const LinkStatus& status) {
+  const std::size_t withheld_symbols = subtract_saturating(status.outstanding_symbols, status.unconfirmed_symbols);
+  return withheld_symbols > status.unconfirmed_symbols + status.credit_symbols;
+}
+
+}  // namespace
 
 Result<std::unique_ptr<StationNode>> StationNode::open(const NodeSettings& settings, const NodeEnvironment& environment,
                                                        TimePoint now) {
@@ -68,7 +76,14 @@ void StationNode::update_weights(TimePoint now) {
   next_weight_update_time_ = now + kInterval;
   std::vector<GroundWeights::Sample> samples;
   std::set<NodeId> indirect_nodes;
-  const Rate capacity = get_backhaul_capacity();
+  double total_rate = 0;
+  double max_rate = 0;
+  for (const auto& [port, backhaul] : backhauls_) {
+    total_rate += backhaul.release_rate;
+    max_rate = std::max(max_rate, backhaul.release_rate);
+  }
+  const double half_capacity =
+      get_backhaul_capacity().to_bytes_per_second() / static_cast<double>(2 * symbol_format_.get_symbol_bytes());
   for (auto& [port, backhaul] : backhauls_) {
     const LinkStatus& status = get_ports().get_status(port);
     const std::uint64_t sent_symbols = forwarder_.get_sent_symbols(port);
@@ -81,8 +96,10 @@ void StationNode::update_weights(TimePoint now) {
     if (has_progress) backhaul.progress_time = now;
     backhaul.release_rate += (static_cast<double>(new_count) / to_seconds(kInterval) - backhaul.release_rate) / 4;
     for (const auto& [peer, takes_detours] : backhaul.peers) indirect_nodes.insert(peer);
-    const bool fills_uplink = 2 * backhaul.release_rate * static_cast<double>(symbol_format_.get_symbol_bytes()) >
-                              capacity.to_bytes_per_second();
+    // The nodes that wait only for the uplink get equal parts of it, and no other node gets more.
+    const bool has_equal_part = total_rate > half_capacity && backhaul.release_rate > 0.75 * max_rate &&
+                                !status.has_own_queue && !is_withholding_credit(status);
+    const bool fills_uplink = backhaul.release_rate > half_capacity || has_equal_part;
     // A distant node is not slow, although a lost packet needs a second round trip.
     if (selector_.is_selectable(port) && !backhaul.is_leaving)
       samples.push_back({*status.peer, std::max(0ns, backhaul.delay - 2 * status.round_trip), has_progress,
@@ -92,8 +109,7 @@ void StationNode::update_weights(TimePoint now) {
   update_path_sum(now);
   for (auto& [port, backhaul] : backhauls_) {
     const LinkStatus& status = get_ports().get_status(port);
-    const std::size_t withheld_symbols = subtract_saturating(status.outstanding_symbols, status.unconfirmed_symbols);
-    const bool withholds_credit = withheld_symbols > status.unconfirmed_symbols + status.credit_symbols;
+    const bool withholds_credit = is_withholding_credit(status);
     backhaul.is_lagging = weights_.is_outrun(status.peer->id) ||
                           ((withholds_credit || status.has_own_queue) && weights_.has_long_delay(status.peer->id));
     // A detour crosses the ground's network twice, and gains nothing if the node itself is slow.

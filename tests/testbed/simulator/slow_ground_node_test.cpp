@@ -148,6 +148,26 @@ TEST(SlowGroundNodeTest, SlowUplinkOfTheStationMovesNoStartedStreamAndIsNoFaultO
   }
 }
 
+TEST(SlowGroundNodeTest, UplinkThatSeveralNodesFillTogetherIsNoFaultOfANode) {
+  for (std::uint64_t seed = 1; seed <= 10; ++seed) {
+    TestScenario scenario(1, 1, 4);
+    scenario.seed = seed;
+    scenario.backhaul_rate = 200_mbps;
+    scenario.relay_buffer_bytes = 64 << 20;
+    scenario.add_link(0, scenario.get_station(0), {200_mbps, 1ms});
+    for (int index = 0; index < 8; ++index) scenario.add_file(0, 130'000'000, 0, fmt::format("t{}", index));
+    SimulationSetup setup = make_setup(scenario);
+    for (SimulatedPort& port : std::span(setup.hosts[scenario.get_station(0)].ports).last(4)) {
+      for (LinkInterval& interval : port.intervals) interval.conditions.rate = 50_mbps;
+    }
+    Simulation simulation(scenario, std::move(setup));
+    for (double time_s = 1; time_s < 40; ++time_s) {
+      simulation.run_until(time_s);
+      ASSERT_TRUE(list_station_faults(simulation, scenario).empty()) << "seed " << seed << " at " << time_s << " s";
+    }
+  }
+}
+
 TEST(SlowGroundNodeTest, RestartedSatelliteFindsTheSegmentsThatItHadSteered) {
   TestScenario scenario(1, 1, 3);
   scenario.add_link(0, scenario.get_station(0), {40_mbps, 5ms, 0.01});
