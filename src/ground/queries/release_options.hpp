@@ -20,7 +20,6 @@ struct ReleaseOptions {
   std::vector<std::string> file_ids;  ///< Empty selects every release.
   bool is_json = false;
   bool should_follow = false;
-  bool prints_losses = true;  ///< Names each gap of a release log on standard error.
   // As for parse_time_option().
   std::optional<std::string> start_time;
   std::optional<std::string> end_time;
@@ -53,8 +52,6 @@ struct ReleaseOptions {
   std::string token_directory;
   std::vector<std::string> host_names;
 
-  /// An update of a tenant's usage index costs several syncs, so it needs this many new releases. nullopt never writes.
-  std::optional<std::size_t> min_usage_update_count = 1000;
   bool is_prometheus = false;  ///< For report_backlog().
 };
 

@@ -14,8 +14,6 @@ struct DeliveredUsage {
 
 struct UsageReport {
   std::vector<DeliveredUsage> tenants;  ///< Those with a release or an entitlement in the period.
-  Result<> entitlement_status;          ///< Fails if the caller cannot read the entitlements.
-  Result<> completeness;                ///< Fails if the totals omit releases.
 };
 
 /// Returns the JSON that the API serves.

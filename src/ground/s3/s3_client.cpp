@@ -119,12 +119,6 @@ bool is_object_listed(const CurlResponse& list, const std::string& key, const st
 
 std::string encode_s3_checksum(const Digest& digest) { return encode_digest(digest); }
 
-std::string make_md5_header(ByteView body) {
-  Md5 md5;  // If a FIPS policy excludes MD5, the header is empty, and the store refuses the request.
-  md5.update(body);
-  return "Content-MD5: " + md5.finish_as_base64();
-}
-
 std::optional<Digest> parse_s3_checksum(std::string_view text) {
   std::array<std::uint8_t, sizeof(Digest) + 1> bytes{};  // The padding decodes to a zero.
   if (text.size() != kChecksumCharacterCount ||

@@ -31,8 +31,6 @@ using S3Response = CurlResponse;
 /// S3 writes checksums in Base64.
 std::string encode_s3_checksum(const Digest& digest);
 std::optional<Digest> parse_s3_checksum(std::string_view text);
-/// Returns the Content-MD5 header, which DeleteObjects requires.
-std::string make_md5_header(ByteView body);
 /// Decodes a key of a list that has encoding-type=url.
 std::string decode_listed_key(std::string key);
 

@@ -20,10 +20,7 @@ Result<S3MultipartUpload> S3MultipartUpload::create(S3Client& s3_client, const s
   S3Request request{"POST", object_key, {{"uploads", ""}}, s3_client.make_protection_headers(/*is_permanent=*/true)};
   request.headers.emplace_back("x-amz-checksum-algorithm: SHA256");
   ASSIGN_OR_RETURN(const S3Response response, s3_client.send_request(request));
-  S3MultipartUpload upload{.client = &s3_client,
-                           .key = object_key,
-                           .id = get_reply_field(response, "UploadId"),
-                           .may_have_duplicates = response.was_repeated};
+  S3MultipartUpload upload{.client = &s3_client, .key = object_key, .id = get_reply_field(response, "UploadId")};
   if (upload.id.empty()) return make_error(ErrorCode::Corrupt, "the store returned no UploadId for {}", object_key);
   return upload;
 }

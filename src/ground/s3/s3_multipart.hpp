@@ -29,8 +29,7 @@ struct S3MultipartUpload {
   S3Client* client = nullptr;
   std::string key;
   std::string id;
-  bool has_checksums = true;         ///< S3 refuses a checksum that the upload has not declared.
-  bool may_have_duplicates = false;  ///< A repeated request can have created further uploads for `key`.
+  bool has_checksums = true;  ///< S3 refuses a checksum that the upload has not declared.
 };
 
 }  // namespace crossflow

@@ -26,8 +26,6 @@ class SourceAuditor final : public FaultObserver {
   /// Returns the rows whose client has no final answer yet.
   [[nodiscard]] const std::set<RowIndex>& get_unfinished_rows() const { return unfinished_rows_; }
 
-  /// These are original rows.
-  [[nodiscard]] const std::set<RowIndex>& get_acknowledged_rows() const { return acknowledged_rows_; }
   /// Lets the clients submit each acknowledged and finished file again.
   void repeat_submissions(TimePoint now);
 
