@@ -375,8 +375,8 @@ paths:
       responses:
         "200":
           description: >
-            The catalog has the documents, and every ground node publishes them. Without `is_published` in the JSON body, the node
-            has an earlier version, and publishPolicyDocuments must follow. Status 409 means that another change came first.
+            The catalog has the documents, and every ground node publishes them, so `is_published` is true.
+            Status 409 means that another change came first.
             `backup_error` is present if no store has taken the backup of the change.
         default: { $ref: "#/components/responses/Error" }
   /v1/fleet/plan-chunks:

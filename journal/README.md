@@ -160,6 +160,7 @@ Before [One ledger](one-ledger.md), the ledger consisted of files in the stores.
 
 - [Separating flight, ground and testbed code](flight-separation.md)
 - [One mechanism for each job](one-mechanism.md)
+- [Unused code, and code for peers before 0.3.0](unused-code.md)
 - [Assumptions about Linux, SQLite, OpenSSL and S3](assumptions.md)
 - [The manual's caveats of a wrong result or a loss](caveats.md)
 - [Independent promise check](promise-check.md)

@@ -61,7 +61,7 @@ Result<Json> list_transfers(const FleetActionOptions& filter) {
   ASSIGN_OR_RETURN(Json listing, send_query("/v1/fleet/transfers", filter.state));
   if (filter.contained_text.empty() || (listing.at("unlisted_count") == 0 && listing.at("match_count") != 0))
     return listing;
-  // A ground node of version 0.2.0 cannot search, and unlisted_count shows that the listing is incomplete.
+  // If the search fails, unlisted_count shows that the listing is incomplete.
   const Json answers = send_query("/v1/fleet/search", "").value_or(Json::object());
   Json& transfers = listing.at("transfers");
   for (const Json& answer : answers.value("transfers", Json::array())) {

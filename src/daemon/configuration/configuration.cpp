@@ -184,6 +184,8 @@ WatchSettings& read_watch(ConfigurationTable& table, NodeConfiguration& configur
   watch.priority = table.get_parsed("priority", parse_priority).value_or(watch.priority);
   watch.removal = table.get_parsed("expire", parse_expiry).value_or(RemovalTerms());
   if (watch.removal.expiry_time) table.reject_key("expire", R"(expected a duration such as "48h", not a time)");
+  // `evictable` lets a full spool accept the tenant's files of higher priority. It is off because an evicted file is
+  // never delivered; turn it on for expendable files (journal/full-spool.md).
   watch.removal.is_evictable = table.get_bool("evictable").value_or(false);
   watch.removes_files = table.get_bool("move").value_or(false);
   if (table.has_key("settle_s")) watch.completion = CompletionMode::Close;

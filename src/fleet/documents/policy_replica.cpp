@@ -285,25 +285,6 @@ std::vector<VoidedSetting> PolicyReplica::find_voided_settings(std::span<const B
   return voided;
 }
 
-bool PolicyReplica::restore_voided_settings(std::span<const Bytes> earlier_documents,
-                                            std::vector<Bytes>& documents) const {
-  if (revocations_.empty()) return false;
-  std::vector<VoidedSetting> voided = find_voided_settings(earlier_documents);
-  if (voided.empty()) return false;
-  const std::set<Bytes> earlier(earlier_documents.begin(), earlier_documents.end());
-  std::set<SettingKey> changed_keys;
-  for (const Bytes& document : documents) {
-    const Result<fleet::DocumentBody> body = decode_unverified_body(document);
-    if (!body || body->signer_id() == kRevocationSignerId || earlier.contains(document)) continue;
-    if (const Result<TenantSetting> setting = read_setting(body->setting())) changed_keys.insert(setting->key);
-  }
-  std::erase_if(voided, [&](const VoidedSetting& candidate) {
-    return changed_keys.contains(candidate.setting.key) || std::ranges::count(documents, candidate.document) > 0;
-  });
-  for (VoidedSetting& omitted : voided) documents.push_back(std::move(omitted.document));
-  return !voided.empty();
-}
-
 FleetPolicy PolicyReplica::get_effective_policy(const FleetPolicy& configured_policy) const {
   std::vector<TenantSetting> settings;
   for (const auto& [key, changes] : settings_) settings.push_back({key, changes.front().value});

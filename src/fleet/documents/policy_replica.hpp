@@ -76,9 +76,6 @@ class PolicyReplica {
   /// Returns the settings among `documents` that would be in effect, with another value, if their signers were not
   /// revoked. Their signatures are not verified, so they may only be shown.
   [[nodiscard]] std::vector<VoidedSetting> find_voided_settings(std::span<const Bytes> documents) const;
-  /// Adds to `documents` the voided settings of `earlier_documents` that it lacks, unless an operator has changed their
-  /// field in between. Returns true if it has added any.
-  bool restore_voided_settings(std::span<const Bytes> earlier_documents, std::vector<Bytes>& documents) const;
   /// Maps each revoked ID to its name.
   [[nodiscard]] const std::map<NodeId, std::string>& get_revocations() const { return revocations_; }
   /// Returns the version that a plan needs in order to replace a revoked key's plan of a higher version.

@@ -58,13 +58,11 @@ Result<std::vector<Bytes>> PolicyLog::read_documents(RecordStore& store) {
 }
 
 Result<PolicyLog::Decision> PolicyLog::append_documents(RecordStore& store, PolicyReplica replica,
-                                                        std::span<const Bytes> documents, std::uint64_t nonce,
-                                                        std::span<const Bytes> earlier_documents) {
+                                                        std::span<const Bytes> documents, std::uint64_t nonce) {
   PolicyLog reader;
   ASSIGN_OR_RETURN(std::vector<Bytes> logged_documents, reader.read_documents(store));
   while (true) {
     replica.merge_documents(logged_documents);
-    replica.restore_voided_settings(earlier_documents, logged_documents);
     PolicyReplica changed = replica;
     Result<> acceptance =
         changed.publish_documents(documents).and_then([&] { return check_settings_kept(replica, changed); });

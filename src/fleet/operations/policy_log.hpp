@@ -18,9 +18,9 @@ class PolicyLog {
   };
   /// Appends `documents`, unless PolicyReplica::publish_documents() refuses them after `replica` has merged the log, or
   /// a revocation among them would remove a setting that is in effect. A setting that a revocation has voided without
-  /// the log stays in it until its field is changed, and returns to it if `earlier_documents` of the log have it.
+  /// the log stays in it until its field is changed.
   static Result<Decision> append_documents(RecordStore& store, PolicyReplica replica, std::span<const Bytes> documents,
-                                           std::uint64_t nonce, std::span<const Bytes> earlier_documents = {});
+                                           std::uint64_t nonce);
 
  private:
   CommandLog log_{"commands/policy.1"};

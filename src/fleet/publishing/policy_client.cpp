@@ -42,9 +42,7 @@ Result<> post_policy_documents(HttpClient& client, std::span<const Bytes> docume
     fmt::print(stderr, "crossflow: warning: the change is in force, but only the catalog has recorded it: {}\n",
                logged->value("backup_error", ""));
   }
-  // A ground node of an earlier version only logs the documents.
-  if (logged)
-    return logged->value("is_published", false) ? Result<>() : post_documents(client, kPolicyDocumentsPath, documents);
+  if (logged) return {};
   const Error& error = logged.error();
   const bool is_refused = error.code == ErrorCode::InvalidArgument || error.code == ErrorCode::Unauthenticated ||
                           (error.code == ErrorCode::Conflict && unordered != UnorderedPublication::AlsoAfterConflict);

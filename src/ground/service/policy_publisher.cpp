@@ -7,8 +7,6 @@ namespace crossflow {
 namespace {
 
 constexpr Duration kReadInterval = 5s;
-/// The last entry that this node has read. An earlier release may omit its voided settings while this node is down.
-constexpr const char* kCopyFileName = "/policy-log.1";
 
 }  // namespace
 
@@ -18,12 +16,7 @@ PolicyPublisher::PolicyPublisher(FleetAgent& agent, StoreAccess access_store, St
       access_store_(std::move(access_store)),
       store_caller_(store_caller),
       tasks_(tasks),
-      environment_(environment),
-      copy_executor_(environment.executor) {
-  // The log replaces a missing or damaged copy.
-  if (const Result<Bytes> copy = read_whole_file(environment.file_system, environment.state_directory + kCopyFileName))
-    logged_documents_ = decode_document_list(*copy).value_or(std::vector<Bytes>());
-}
+      environment_(environment) {}
 
 Result<> PolicyPublisher::publish_documents(const std::vector<Bytes>& documents) {
   ASSIGN_OR_RETURN(const PolicyReplica replica,
@@ -47,23 +40,9 @@ Result<> PolicyPublisher::publish_documents(const std::vector<Bytes>& documents)
 void PolicyPublisher::merge_logged_documents(std::vector<Bytes> documents) {
   agent_.merge_policy_documents(documents);
   const PolicyReplica& replica = agent_.get_policy_replica();
-  if (!documents.empty()) {
-    has_unlogged_settings_ = replica.restore_voided_settings(logged_documents_, documents);
-    std::swap(logged_documents_, documents);
-    if (logged_documents_ != documents) store_logged_documents();
-  }
+  if (!documents.empty()) logged_documents_ = std::move(documents);
   voided_settings_.clear();
   if (!replica.get_revocations().empty()) voided_settings_ = replica.find_voided_settings(logged_documents_);
-}
-
-void PolicyPublisher::store_logged_documents() {
-  copy_executor_.submit_work(
-      [this, contents = encode_document_list(logged_documents_)] {
-        return replace_file(environment_.file_system, environment_.state_directory + kCopyFileName, contents);
-      },
-      [this](const Result<>& result, TimePoint /*now*/) {
-        if (!result) environment_.on_error(result.error());
-      });
 }
 
 void PolicyPublisher::add_faults(std::vector<ComponentFault>& faults) const {
@@ -89,16 +68,6 @@ std::vector<Bytes> PolicyPublisher::read_documents() {
   return documents;
 }
 
-std::vector<Bytes> PolicyPublisher::log_voided_settings(const PolicyReplica& replica,
-                                                        std::span<const Bytes> earlier_documents) const {
-  PolicyLog::Decision decision;
-  const Result<> result = access_store_([&](RecordStore& store) -> Result<> {
-    ASSIGN_OR_RETURN(decision, PolicyLog::append_documents(store, replica, {}, draw_secure_seed(), earlier_documents));
-    return {};
-  });
-  return result ? std::move(decision.documents) : std::vector<Bytes>();
-}
-
 void PolicyPublisher::poll(TimePoint now) {
   if (!read_time_ || now < *read_time_) return;
   read_time_.reset();
@@ -106,14 +75,7 @@ void PolicyPublisher::poll(TimePoint now) {
     merge_logged_documents(documents);
     read_time_ = completion_time + kReadInterval;
   };
-  if (!has_unlogged_settings_)
-    return environment_.executor.submit_work([this] { return read_documents(); }, merge_documents);
-  environment_.executor.submit_work(
-      [this, replica = agent_.get_policy_replica(), earlier_documents = logged_documents_] {
-        std::vector<Bytes> documents = log_voided_settings(replica, earlier_documents);
-        return documents.empty() ? read_documents() : documents;  // A full store can still be read.
-      },
-      merge_documents);
+  environment_.executor.submit_work([this] { return read_documents(); }, merge_documents);
 }
 
 }  // namespace crossflow

@@ -2,7 +2,6 @@
 #pragma once
 
 #include "base/core/component_fault.hpp"
-#include "base/core/serial_executor.hpp"
 #include "fleet/commands/operations_environment.hpp"
 #include "fleet/operations/policy_log.hpp"
 #include "ground/service/store_caller.hpp"
@@ -15,7 +14,6 @@ class FleetAgent;
 /// outlive the publisher.
 class PolicyPublisher {
  public:
-  /// Blocks while it reads the state directory's copy of the log.
   PolicyPublisher(FleetAgent& agent, StoreAccess access_store, StoreCaller& store_caller, TaskQueue& tasks,
                   const OperationsEnvironment& environment);
 
@@ -28,23 +26,16 @@ class PolicyPublisher {
 
  private:
   void merge_logged_documents(std::vector<Bytes> documents);
-  /// Copies `logged_documents_` to the state directory.
-  void store_logged_documents();
-  /// These two block, and return the log's documents, or none after a failure.
+  /// Blocks, and returns the log's documents, or none after a failure.
   std::vector<Bytes> read_documents();
-  [[nodiscard]] std::vector<Bytes> log_voided_settings(const PolicyReplica& replica,
-                                                       std::span<const Bytes> earlier_documents) const;
 
   FleetAgent& agent_;
   const StoreAccess access_store_;
   StoreCaller& store_caller_;
   TaskQueue& tasks_;
   const OperationsEnvironment& environment_;
-  SerialExecutor copy_executor_;
   PolicyLog log_;
   std::vector<Bytes> logged_documents_;
-  // An earlier release has omitted voided settings from the log, and `logged_documents_` still has them.
-  bool has_unlogged_settings_ = false;
   std::vector<VoidedSetting> voided_settings_;
   OptionalTime read_time_ = TimePoint::min();  // nullopt during a read.
 };

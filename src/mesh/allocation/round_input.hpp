@@ -26,9 +26,6 @@ inline constexpr std::size_t kMaxDemandClasses = 4;
 /// A tenant may send this much time at its share as express data, without waiting for a grant.
 inline constexpr Duration kExpressBurstTime = 1s;
 
-/// In a UsageMap, the flows of older nodes, which do not state their minimum rates.
-inline constexpr BytesPerSecond kAnyMinRate = std::numeric_limits<float>::max();
-
 /// Returns Unix seconds, and never 0.
 inline std::uint32_t encode_wall_time(WallTime time) {
   return static_cast<std::uint32_t>(std::clamp<std::int64_t>(time.time_since_epoch() / 1s, 1, UINT32_MAX));

@@ -153,10 +153,8 @@ class RoundSolver {
     for (const TenantRound& tenant : tenants_) problem.remote_usage.push_back(get_remote_usage(tenant.key, 0));
     for (const Flow& flow : flows_) {
       if (!(flow.state->min_rate > 0)) continue;
-      const TenantUsage stated = get_remote_usage(flow.state->tenant, flow.state->min_rate);
-      const TenantUsage older = get_remote_usage(flow.state->tenant, kAnyMinRate);
-      problem.remote_min_rate_usage[{flow.tenant, flow.state->min_rate}] = {
-          stated.limited_flow_count + older.limited_flow_count, stated.satisfied_fraction + older.satisfied_fraction};
+      problem.remote_min_rate_usage[{flow.tenant, flow.state->min_rate}] =
+          get_remote_usage(flow.state->tenant, flow.state->min_rate);
     }
 
     BargainingSolution solution = solve_bargaining(problem);

@@ -197,7 +197,6 @@ UsageMap decode_usage(const control::UsageTable& table) {
   for (int index = 0; index < std::min(table.tenants_size(), table.usage_size() / 2); ++index) {
     usage[{table.tenants(index), 0}] = {decode_magnitude(table.usage(2 * index)),
                                         decode_magnitude(table.usage(2 * index + 1))};
-    if (!table.lists_min_rates()) usage[{table.tenants(index), kAnyMinRate}] = usage[{table.tenants(index), 0}];
   }
   for (const control::MinRateUsage& entry : table.min_rates()) {
     if (!(entry.min_rate() > 0)) continue;

@@ -18,7 +18,7 @@ constexpr double kSpareUtilization = 0.7;
 /// receives no long queue.
 constexpr std::size_t kInitialWindowPackets = 8;
 constexpr Duration kInitialWindowTime = 2ms;
-/// Loss can spoil a packet train, and a peer of version 0.2.0 measures none.
+/// Loss can spoil a packet train.
 constexpr unsigned kMaxTrainCount = 3;
 /// A link whose data gives no rate samples measures a bottleneck again with a train of this many packets. The interval
 /// has a minimum, and is a multiple of the train's link time.
