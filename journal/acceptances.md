@@ -121,11 +121,13 @@ Other simulations omit the protocol, as they omit telemetry (`records_acceptance
 | `SmallFilesThatWaitForASlowReceiver...`: failures of 200; the last receipt's median and p90 | 44; 3.51 and 6.63 s | 23; 3.51 and 4.75 s |
 | `AHundredSlowTenants...`: failures of 60; mean efficiency and worst share | 3; 0.9542 and 0.9496 | 2; 0.9541 and 0.9499 |
 
-A review ran 1,000 further seeds, of which two failed:
+A review ran 5,000 further seeds, of which four failed:
 
 - **5500176** was the auditor's error. A file was acknowledged, a restore took it from the ledger, and it was submitted again within two batches. A sample now keeps only the files that stay in the spool.
 - **5500373** was a second publication. A store was lost between a publication and its commit, and the store of the copy had one error during the recovery, which skipped the copy for good. Failing that recovery would have
   let two dead stores block each other's retirement. The copy now becomes `orphaned`, which blocks its file ID until the repair can import it.
+- **6100077** left a new store unusable. A repeated `store add` trusted the unsynced record of an interrupted one, and a power loss removed it.
+- **6100801** was the trial's error. Its operator ignored that `store resolve` had failed on a node with an earlier fault.
 
 ## What remains
 

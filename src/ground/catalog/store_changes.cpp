@@ -129,13 +129,12 @@ Result<std::size_t> Recovery::add_store(const std::string& name, const KnownStor
   row.location = store.get_location();
   row.recorded_epoch = record ? record->epoch : state.epoch;
   // The store precedes its row, so that no node that lacks its volume creates it in a mount point.
-  if (!record) {
-    if (nonces.empty()) return make_error(ErrorCode::Unavailable, "the catalog has been restored");
-    EpochRecord first_record{state.epoch, nonces[0][0].get_unsigned(), state.stores, index};
-    first_record.stores.push_back(row);
-    RETURN_IF_ERROR(
-        write_epoch_record(store, first_record, get_catalog_pointer(database_, location), /*may_create=*/true));
-  }
+  if (nonces.empty()) return make_error(ErrorCode::Unavailable, "the catalog has been restored");
+  EpochRecord first_record{state.epoch, nonces[0][0].get_unsigned(), state.stores, index};
+  first_record.stores.push_back(row);
+  // An interrupted call may not have synced its record.
+  RETURN_IF_ERROR(write_epoch_record(store, record.value_or(first_record), get_catalog_pointer(database_, location),
+                                     /*may_create=*/true));
   RETURN_IF_ERROR(store.probe_write_access(1));
   return change_store(state, row, known, now).map([&](const CatalogState&) { return index; });
 }

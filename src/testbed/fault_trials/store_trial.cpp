@@ -311,7 +311,10 @@ class StoreTrial {
       if (const FileHistory& history = files_[file.key.file_id];
           !history.was_taken_before_catalog_loss || !history.has_lost_store)
         add_violation(Promise::NoLoss, file.key.file_id + " is listed as lost");
-      std::ignore = acquire_node()->store->resolve_publication(file.key, /*was_published=*/true);
+      CatalogStore& store = *acquire_node()->store;
+      std::ignore = store.get_guard().check_catalog();  // A fault lasts until a check succeeds.
+      if (const Result<> result = store.resolve_publication(file.key, /*was_published=*/true); !result)
+        add_violation(Promise::Drain, file.key.file_id + " cannot be resolved: " + result.error().message);
     }
   }
 

@@ -299,6 +299,25 @@ TEST_P(DirectoryCopyTest, OneWorkingStoreReleasesOnlyTheFilesThatNeedOneCopy) {
   EXPECT_THAT(describe_result(store->get_guard().set_copy_count("third", 2)), HasSubstr("store add"));
 }
 
+TEST_P(DirectoryCopyTest, RepeatedAdditionOfAStoreSyncsTheRecordOfTheInterruptedOne) {
+  const std::string directory = CatalogSite::get_directory(2);
+  const auto lacks_record = [&] {
+    const auto names = site->observer->list_directory(directory + "/.crossflow/epochs");
+    return !names || std::ranges::all_of(*names, [](const std::string& name) { return name.starts_with('.'); });
+  };
+  for (std::uint64_t seed = 1; seed <= 20; ++seed) {  // A power loss keeps some unsynced entries.
+    start_site(seed);
+    EXPECT_FALSE(site->start_process({lacks_record})->get_guard().add_store(directory));
+    EXPECT_FALSE(
+        site->start_process({[&] { return site->count_rows("stores") == 2; }})->get_guard().add_store(directory));
+    ASSERT_EQ(site->count_rows("stores"), 3);
+    site->lose_power();
+    store = site->start_process();
+    require_value(store->get_guard().check_catalog());
+    ASSERT_TRUE(store->get_guard().check_store(2)) << "seed " << seed;
+  }
+}
+
 TEST_P(DirectoryCopyTest, RestoredStoreDoesNotCostAFileItsCopy) {
   start_site();
   const FileTree backups[] = {read_tree(*site->observer, "store-0"), read_tree(*site->observer, "store-1")};
