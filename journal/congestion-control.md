@@ -135,6 +135,26 @@ Separate windows lose where the bottleneck is shared: in `SharedBottleneckTest`,
 **None of this is kept.** Commit ba2b2f2 has the longer samples and a setting for separate windows, and [did worse on 144 machines](many-machines.md#with-the-real-queues-visible).
 The longer samples also failed `LinkCapacityTest.FollowsARateThatFallsAndRecovers`.
 
+## A stale round time
+
+**Problem.** In the removal trial of fault seed 604551, which normally runs only for every fourth seed, a backhaul stayed at 644 B/s of 253,304 for the 120 s after the last fault.
+A hidden bottleneck had built a queue that outlasted the period of the minimum round trip, so that minimum rose to about 20 s. Corruption then started a window.
+The controller kept the base round time of a window's start, because links with different round trips share it. A round of growth therefore took over 5 s,
+and the window would have expired after over half an hour, although the round trip was 35 ms again.
+
+**Wrong guesses.** `PolicerLimit` never had a limit in that run. Without [the baseline for early packets](early-packets.md), the seed fails with the same estimate.
+
+| Option | Verdict |
+| --- | --- |
+| Remove the window when the round time falls | Not built. A short link's report would remove each window that a long link has started |
+| Use the lower round time only for the growth | Not built. The smallest window and the additive increase would stay too slow |
+| **Adopt a round time below a quarter of the window's, and convert the window to the same capacity** | Chosen. A short link could have started that window anyway |
+
+**Result.** The seed passes. After queues of 1, 5 and 20 s with 30% loss, a backhaul had 0.31 to 0.34 of its rate 15 s after the queue had drained, and now has over 0.9 (`BackhaulRegainsItsRateAfterALongQueueDrains`).
+After 9 to 90 s of 40 to 90% loss, or of a policer of 20 or 100 kbit/s, each of 360 simulated links of 0.5 to 20 Mbit/s regained 0.7 of its rate within 16 s.
+
+**What remains.** A backhaul takes a queue that grows for over 6 s for a longer route, so its in-flight limit grows with that queue. That is how the queue reached 20 s.
+
 ## Behavior in detail
 
 These rules hold in 0.4.0. The manual has only their summary.

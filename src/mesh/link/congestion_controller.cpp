@@ -18,6 +18,8 @@ constexpr double kMinDrainRatio = 0.5;
 constexpr double kRecoveryRounds = 64;
 constexpr double kExpiryRounds = 6 * kRecoveryRounds;
 constexpr Duration kMinGrowthRoundTime = 12ms;
+/// A window's base round time is at most this multiple of a reported one (journal/congestion-control.md).
+constexpr int kMaxRoundTimeRatio = 4;
 constexpr double kMinWindowPackets = 8;
 /// With less queueing delay than this, loss up to these odds is never overflow. It would hold the window far below the
 /// link's rate, but too steadily for the bound to be corrected.
@@ -87,8 +89,7 @@ double CongestionController::Window::get_packets() const {
 }
 
 void CongestionController::add_report(const Report& report, TimePoint now) {
-  // Links with different round trips report in any order, which must not change the rate of a window.
-  if (!window_) base_round_time_ = report.base_round_time;
+  update_base_round_time(report.base_round_time);
   // Growth slows with the queue, as TCP's does, but little with the distance, so that a long link recovers in seconds.
   const Duration growth_round_time = kMinGrowthRoundTime + base_round_time_ / 4 + queueing_delay_;
   const double elapsed_rounds = to_seconds(now - std::exchange(report_time_, now)) / to_seconds(growth_round_time);
@@ -120,6 +121,18 @@ void CongestionController::add_report(const Report& report, TimePoint now) {
     end_provisional_bound(is_random_loss(channel_sample_) && !report.has_standing_queue);
   }
   if (window_) pacer_.set_rate(to_rate(window_->get_packets()));
+}
+
+// Links with different round trips report in any order, which must not change the rate of a window. But the value at
+// the window's start can include a queue of many seconds, and would slow its growth long after that queue has drained.
+void CongestionController::update_base_round_time(Duration base_round_time) {
+  if (!window_) base_round_time_ = base_round_time;
+  if (!window_ || base_round_time_ <= kMaxRoundTimeRatio * base_round_time) return;
+  const Rate previous_packet_rate = to_rate(1);
+  base_round_time_ = base_round_time;
+  const double packets = std::max(window_->overflow_packets, window_->get_packets());
+  window_->overflow_packets = std::max(packets * (previous_packet_rate / to_rate(1)), kMinWindowPackets);
+  window_->round_count = 0;
 }
 
 // Each laser link takes a different part of an overflow for its channel's loss, but all see the same queue.

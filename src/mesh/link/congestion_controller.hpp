@@ -72,6 +72,7 @@ class CongestionController {
     ByteCount byte_count = 0;
   };
 
+  void update_base_round_time(Duration base_round_time);
   void drain_shared_queue(double elapsed_rounds);
   Rate measure_delivery_rate(const LossSample& sample, TimePoint now);
   void end_provisional_bound(bool is_confirmed);

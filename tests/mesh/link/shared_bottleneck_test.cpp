@@ -303,6 +303,33 @@ TEST(SharedBottleneckTest, DeepQueueOnOnePathHoldsLittleDataAndSlowsNoOtherBackh
   EXPECT_LT(path.busy_until, kStartTime + 9s + 400ms);
 }
 
+// The minimum round trip includes a queue that outlasts its period, and the congestion window starts during that time.
+TEST(SharedBottleneckTest, BackhaulRegainsItsRateAfterALongQueueDrains) {
+  for (const Duration max_queueing_delay : {1s, 5s, 20s}) {
+    for (const std::uint64_t seed : {1, 2, 3}) {
+      SCOPED_TRACE(testing::Message() << max_queueing_delay / 1s << " s, seed " << seed);
+      LinkPair pair({.conditions = {10_mbps, 15ms}, .receiver_role = Role::Ground, .seed = seed});
+      pair.measure_efficiency(5s);
+      Duration queueing_delay{};
+      TimePoint last_arrival = kStartTime;
+      pair.forward.next_hop = [&](ByteCount /*byte_count*/, TimePoint now) {
+        return std::optional(last_arrival = std::max(last_arrival, now + queueing_delay));
+      };
+      pair.sender.backlog_symbols = 0;
+      for (; queueing_delay < max_queueing_delay; queueing_delay += 10ms) pair.run_for(100ms);
+      pair.run_for(max_queueing_delay + 10s);
+      pair.forward.filter = [random = Random(seed)](ByteView /*datagram*/) mutable {
+        return random.draw_fraction() < 0.7;
+      };
+      pair.measure_efficiency(3 * max_queueing_delay);
+      pair.forward.filter = nullptr;
+      queueing_delay = 0s;
+      pair.run_for(max_queueing_delay + 15s);
+      EXPECT_GT(pair.measure_efficiency(5s), 0.9);
+    }
+  }
+}
+
 TEST(SharedBottleneckTest, BackhaulRegainsItsRateAfterItsDelayRises) {
   LinkPairOptions options{.conditions = {40_mbps, 20ms}, .receiver_role = Role::Ground};
   options.settings.poll_interval = 1ms;
