@@ -144,7 +144,9 @@ class LaneTest : public testing::TestWithParam<UdpSettings> {
   }
 
   void receive_until(const std::function<bool()>& condition, const std::function<void(ByteView)>& handle_datagram) {
+    const TimePoint deadline = TimePoint::clock::now() + 60s;
     while (!condition() && (network->get_wake_time() || poll(&input, 1, 60'000) > 0)) {
+      ASSERT_LT(TimePoint::clock::now(), deadline);
       network->receive_datagrams(
           read_wall_clock(), [&](PortIndex, ByteView datagram, TimePoint, TimePoint) { handle_datagram(datagram); });
     }

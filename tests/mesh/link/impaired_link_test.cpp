@@ -97,6 +97,7 @@ TEST(LongFadeTest, OnlyAnOutageOfOneDirectionDelaysTheNextVerdict) {
     fail_after_short_outage(pair, affects_both_directions);
     pair.run_for(1s);
     EXPECT_EQ(pair.sender.get_status().is_silent, affects_both_directions);
+    EXPECT_TRUE(pair.run_until([&] { return pair.sender.returned_symbols > 0; }, 9s));
   }
 }
 
