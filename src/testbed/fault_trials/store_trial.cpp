@@ -265,6 +265,7 @@ class StoreTrial {
     for (std::uint64_t count = random_.draw_below(4); count > 0; --count) run_action();
     ++result_.counts[loses_catalog ? "stores_destroyed_with_catalog" : "stores_destroyed"];
     const bool is_replaced = random_.draw_event(0.4);  // By an empty volume.
+    has_replaced_store_ |= is_replaced;
     if (loses_catalog) restore_catalog(random_.draw_event(0.5) ? SimulatedDisk(0) : std::move(catalog_backup_));
     if (loses_catalog || is_replaced) {
       const std::optional<std::size_t> lost_index = is_replaced ? std::nullopt : std::optional(index);
@@ -288,7 +289,8 @@ class StoreTrial {
   void run_maintenance() {
     const double probability = std::exchange(fault_probability_, 0);
     // Each node's first write into a replaced store can fail, because it remembers the store's directories.
-    for (std::size_t pass = 0, failure_count = 0; pass < 3 + std::min(failure_count, kNodeCount); ++pass) {
+    const std::size_t max_retry_count = has_replaced_store_ ? kNodeCount : 0;
+    for (std::size_t pass = 0, failure_count = 0; pass < 3 + std::min(failure_count, max_retry_count); ++pass) {
       clock_time_ += 8 * 24h;
       GroundProcess& node = *acquire_node();
       std::ignore = check_stores(node);
@@ -396,6 +398,7 @@ class StoreTrial {
   bool is_in_command_ = false;
   bool has_unreported_loss_ = false;
   bool has_lost_transactions_ = false;
+  bool has_replaced_store_ = false;
 };
 
 }  // namespace
