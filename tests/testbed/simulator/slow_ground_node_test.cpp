@@ -1,4 +1,6 @@
 // Whole fleets with one slow ground node of three.
+#include <gtest/gtest-spi.h>
+
 #include <algorithm>
 
 #include "node/common/node.hpp"
@@ -112,20 +114,29 @@ TEST(SlowGroundNodeTest, StationReportsANodeWithSlowSyncsUnderOnlyLargeFiles) {
   }
 }
 
+/// The files start at `start_s`, and the ground nodes at 0.
+std::uint64_t count_repair_symbols_with_slow_store(std::uint64_t seed, double start_s) {
+  TestScenario scenario = make_slow_store_scenario(1500ms);
+  scenario.seed = seed;
+  for (auto& transfer : scenario.transfers) transfer.start_s = start_s;
+  scenario.duration_s += start_s;
+  scenario.relay_buffer_bytes = 2 << 20;
+  SimulationSetup setup = make_setup(scenario);
+  for (HostSettings& host : setup.hosts) host.node.max_store_backlog_bytes = 32 << 20;
+  const RunRecord record = Simulation(scenario, std::move(setup)).finish_run();
+  EXPECT_TRUE(has_kept_promises(record));
+  return list_statistics(record, 0).back().sender.repair_symbols;
+}
+
 TEST(SlowGroundNodeTest, BacklogOfAStoreThatIsSlowForAllNodesIsNotSentAgain) {
-  for (std::uint64_t seed = 1; seed <= 8; ++seed) {
-    TestScenario scenario = make_slow_store_scenario(1500ms);
-    scenario.seed = seed;
-    // While one node creates the catalog, the others have no open store, which moves the streams of some seeds.
-    for (auto& transfer : scenario.transfers) transfer.start_s = 30;
-    scenario.duration_s += 30;
-    scenario.relay_buffer_bytes = 2 << 20;
-    SimulationSetup setup = make_setup(scenario);
-    for (HostSettings& host : setup.hosts) host.node.max_store_backlog_bytes = 32 << 20;
-    const RunRecord record = Simulation(scenario, std::move(setup)).finish_run();
-    ASSERT_TRUE(has_kept_promises(record));
-    EXPECT_EQ(list_statistics(record, 0).back().sender.repair_symbols, 0U) << seed;
-  }
+  for (std::uint64_t seed = 1; seed <= 8; ++seed)
+    EXPECT_EQ(count_repair_symbols_with_slow_store(seed, /*start_s=*/30), 0U) << seed;
+}
+
+// Expected to fail: while one node creates the catalog, the others have no open store, which moves their streams.
+TEST(SlowGroundNodeTest, BacklogIsNotSentAgainWhileASlowCatalogIsCreated) {
+  const std::uint64_t repair_symbols = count_repair_symbols_with_slow_store(/*seed=*/1, /*start_s=*/0);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(repair_symbols, 0U), "repair_symbols");
 }
 
 TEST(SlowGroundNodeTest, SlowUplinkOfTheStationMovesNoStartedStreamAndIsNoFaultOfANode) {
