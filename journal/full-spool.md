@@ -106,8 +106,9 @@ It found no way to remove an unmarked file, another tenant's or one of equal pri
 | Trust one eviction, and make no other among the files of that time until it shows (chosen) | One eviction can be in vain for each start, and for each set of newer files |
 
 An eviction shows if the free bytes plus the spool's content have fallen by less than half of it. Free bytes alone would not do, because the new
-file uses them. Another program's growth in that interval looks like a snapshot, which refuses files but deletes none. So can XFS's
-speculative preallocation, which added 16 MB to some files of 9 MB. One of about 25 runs with it did not accept a file in time; the test turns it off.
+file uses them. Another program's growth in that interval looks like a snapshot, which refuses files but deletes none. So did XFS's
+speculative preallocation, which gave some files of 9 MB 16 MB of blocks. Of 15 runs with the default options or `allocsize=16m`, one evicted too few files, and one refused a file for over 90 s.
+Turning it off in the test only hid that. An upload now truncates its file to its size before the sync, which frees those blocks, and 60 of 60 runs passed.
 
 After the corrections, the removal trial passes on each of the seeds 700000 to 703999.
 With SIGKILL at each of nine sync and unlink calls of a submission, under a published quota, the restarted satellite had evicted exactly if it had the new file.

@@ -157,11 +157,11 @@ def test_retries_evict_nothing_until_the_last_eviction_has_freed_its_blocks(flee
 
 @needs_mounts
 @pytest.mark.skipif(not shutil.which("mkfs.xfs"), reason="needs xfsprogs")
-def test_volume_that_frees_blocks_late_evicts_for_each_file(fleet: LocalFleet) -> None:
+@pytest.mark.parametrize("mount_options", ["loop", "loop,allocsize=16m"])
+def test_volume_that_frees_blocks_late_evicts_for_each_file(fleet: LocalFleet, mount_options: str) -> None:
     image = fleet.directory / "image"
     subprocess.run(["mkfs.xfs", "-q", "-d", f"file,name={image},size=300m"], check=True)
-    # By default, XFS preallocates up to 16 MB for some files, which would change the number of evictions.
-    source, volume = start_on_volume(fleet, f"-o loop,allocsize=64k {image}")
+    source, volume = start_on_volume(fleet, f"-o {mount_options} {image}")
     for index in range(4):
         send_file(fleet, f"bulk-{index}", 9_000_000, *EVICTABLE)
     with open(volume / "foreign", "wb") as foreign:

@@ -90,6 +90,8 @@ class UploadWriter final : public SpoolWriter {
     }
     if (file_ || !spool_.target.should_inline(record.size)) {
       RETURN_IF_ERROR(flush_buffer());
+      // Frees the blocks that XFS preallocates beyond the end, which would hide the blocks that an eviction has freed.
+      if (!is_imported_) RETURN_IF_ERROR(spool_.target.explain_error(file_->set_size(record.size)));
       RETURN_IF_ERROR(spool_.target.explain_error(file_->sync_data()));
     }
     record.handle.content_file = content_file_;
