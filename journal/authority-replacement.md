@@ -64,6 +64,7 @@ A plan carries all of its stations, because a port's configuration can make a co
 
 `benchmarks/fleet/measure_ca_replacement.py` ran 600 satellites, 8 stations and a ground node as processes, with 10% loss on each link and uplinks of 0.25 Mbit/s. Twelve satellites were cut off through all three steps.
 Meanwhile there were 52 kills, 38 more that deleted the node's documents, and 48 isolations, each of up to 10 s. All 735 accepted files were acknowledged, released once and intact.
+A second run, of 20602ea with the review's fixes, took 21 to 32 s for each step, and kept all 718 files through 72 kills and 40 isolations.
 
 | Seconds until telemetry shows the step | Half | 90% | All |
 | --- | --- | --- | --- |

@@ -44,7 +44,9 @@ This is one run on 10 cores of a shared machine with a load average of 250 to 47
 | Activate the good one | 91 s | 147 s | 199 s | 595 succeeded, with at most 60 active. 5 were killed during their trials, and rolled back |
 | Repeat that command | 29 s | 44 s | 56 s | 600 succeeded. Only the 5 restarted |
 
-There were 186 kills and 167 isolations. All 1,492 accepted files were released once and intact. The limits alone need eleven steps, and a step needs the soak time and up to 5 s for the next copy of its command.
+A second run, of 20602ea with the review's fixes, stopped the bad version after 65 s. The good one took 126 s, and 26 s more for five satellites that were killed in their trials. Its 1,275 files survived 125 kills and 130 isolations.
+
+The first run had 186 kills and 167 isolations. All 1,492 accepted files were released once and intact. The limits alone need eleven steps, and a step needs the soak time and up to 5 s for the next copy of its command.
 
 ## What failed
 

@@ -45,6 +45,7 @@ Its last file came from a host that lost 61% of its CPU time to the hypervisor.
   Pacing would cap one connection everywhere, so it was not kept. The loss into the ground hosts fell from 7% to 1.6% without it.
 - **A replay** of four runs' arrivals against ideal stores of 150 MB/s ended at 149 to 164 s under every placement rule. That showed that the rule's inputs were wrong, not the rule.
 - **A flag that a node withholds credit,** to defer the source's repairs, changed nothing in eight seeds. The repairs that it should have prevented came from streams that move while a new catalog is created.
+  Striping made those repairs more likely: 8 of 8 seeds instead of 6, among them the one that a test had pinned. That case is now a known issue.
 - **Run C's first 25 s** had transactions of up to 9 s. The record of acceptances had taken the write lock for 380 batches a second, most of them repetitions. The first version of the rule about a slow catalog
   saw only finished transactions, for 1 s, so it still allowed 95 moves.
 - **Forgetting all evidence beside a slow catalog** kept an upload in a store that hangs, for as long as one transaction in 3 s took 300 ms.
