@@ -1,5 +1,6 @@
 """A fleet with a catalog keeps its promises under load while ground nodes, the database and stores fail."""
 
+import os
 import random
 import shutil
 import signal
@@ -8,6 +9,7 @@ import threading
 import time
 from collections import Counter
 from contextlib import contextmanager
+from pathlib import Path
 
 import pytest
 from local_fleet import TENANT, link_nodes, run_crossflow, wait_until
@@ -20,6 +22,12 @@ SEGMENT_BYTES = 5 << 20
 def make_content(number):
     size = 2 * SEGMENT_BYTES + 1 if number % 100 == 7 else 1 + number * 997 % 20_000
     return random.Random(number).randbytes(size)
+
+
+def list_catalog_files(fleet):
+    """Unlike Path.glob(), os.walk() skips a directory that the tenant removes meanwhile."""
+    paths = (Path(directory, name) for directory, _, names in os.walk(fleet.directory) for name in names)
+    return [path for path in paths if path.suffix == ".sqlite"]
 
 
 class Site:
@@ -225,7 +233,7 @@ def create_default_site(fleet):
 def test_ground_nodes_share_a_default_catalog_that_outlasts_their_state(fleet):
     site = create_default_site(fleet)
     with site.run_load():
-        (path,) = fleet.directory.glob("**/*.sqlite")
+        (path,) = list_catalog_files(fleet)
         assert path.parent.name.startswith("disk-")
         for ground in site.grounds:
             ground.stop(signal.SIGKILL)
@@ -233,7 +241,7 @@ def test_ground_nodes_share_a_default_catalog_that_outlasts_their_state(fleet):
         fleet.start_nodes()
         site.wait_for_receipts()
         assert [ground.get_faults().get("store") for ground in site.grounds] == [None, None]
-        assert list(fleet.directory.glob("**/*.sqlite")) == [path]
+        assert list_catalog_files(fleet) == [path]
 
 
 def test_machine_without_the_default_catalog_is_refused_until_it_rebuilds_it(fleet):
@@ -246,7 +254,7 @@ def test_machine_without_the_default_catalog_is_refused_until_it_rebuilds_it(fle
         fleet.start_nodes()
         for ground in site.grounds:
             site.wait_for_fault(ground, "on several machines, set store.catalog to a PostgreSQL URI")
-        assert not list(fleet.directory.glob("**/*.sqlite"))
+        assert not list_catalog_files(fleet)
         adopt_stores(site.grounds[1])
         wait_until(lambda: not site.grounds[0].get_faults())
 
