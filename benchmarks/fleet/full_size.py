@@ -99,7 +99,7 @@ def main() -> None:
     prepare.add_argument("output", type=Path)
     prepare.add_argument("seed", type=int)
     prepare.add_argument("--host-count", type=int, default=128)
-    prepare.add_argument("--scenario", choices=["full_size", "full_size_trial"], default="full_size")
+    prepare.add_argument("--scenario", default="full_size", help="a full_size* name of write_ground_scenarios.py")
     prepare.set_defaults(handler=prepare_run)
     summarize = commands.add_parser("summarize", help="check the promises, and print where the time went")
     summarize.add_argument("prepared", type=Path)

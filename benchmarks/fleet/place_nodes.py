@@ -1,4 +1,4 @@
-"""Prints a table for `crossflow emulate --placement` that evens out the hosts' network loads.
+"""Prints a table for `crossflow emulate --placement` that evens out the hosts' loads.
 
 Usage: place_nodes.py RUN_DIRECTORY HOST_COUNT. RUN_DIRECTORY is any run of the scenario, also a simulated one at a
 small scale. Each ground node takes one of the first hosts alone, because its store and checker also load the network.
@@ -14,6 +14,8 @@ from numpy.typing import NDArray
 STEP_COUNT = 300_000
 # A host carries about three times what one pair of hosts does.
 PAIR_WEIGHT = 3.0
+# A node's CPU time for each byte that it sends or receives, over that of a virtual machine's network.
+NODE_CPU_WEIGHT = 0.8
 EXPONENT = 3
 
 
@@ -40,7 +42,7 @@ def assign_hosts(traffic: NDArray[np.float64], backhaul: NDArray[np.float64], di
 
     def compute_cost() -> float:
         remote = pair_loads * is_remote
-        host_loads = remote.sum(axis=0) + backhaul_loads
+        host_loads = remote.sum(axis=0) + backhaul_loads + NODE_CPU_WEIGHT * (pair_loads.sum(axis=0) + backhaul_loads)
         return float((host_loads**EXPONENT).sum() + ((PAIR_WEIGHT * remote) ** EXPONENT).sum() / 2)
 
     def move_node(node: int, host: int) -> None:

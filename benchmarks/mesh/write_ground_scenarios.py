@@ -6,11 +6,14 @@ The rest of a name says what is slow.
 
 `full_size` has 600 satellites, 40 stations, 30 tenants, 17 Gbit/s of arrivals, 2,000 files on board, and 32 ground
 nodes and stores. Its links are slow enough for a pair of virtual machines, so its bound exists on such hosts too.
+`full_size_26g` and `full_size_35g` have 1.5 and 2 times its link rates and arrivals, and 48 ground nodes and stores.
+Their arrivals end earlier by that factor, so that the bytes still fit the hosts' disks.
 `full_size_trial` is a miniature for five hosts.
 """
 
 import argparse
 from dataclasses import replace
+from functools import partial
 from pathlib import Path
 
 from fleet_profiles import PROFILES, Profile, write_csv, write_scenario
@@ -21,6 +24,8 @@ FAULT_HEADER = "at_s node action duration_s rate_mbps sync_ms receive_rate_mbps"
 # The fleet's rates are a quarter of the slow component's part of 5 Gbit/s.
 SLOW_FAULTS: dict[str, list[list[object]]] = {
     "full_size": [],
+    "full_size_26g": [],
+    "full_size_35g": [],
     "full_size_trial": [],
     "chain_healthy": [],
     "chain_slow_node": [[5, "ground-0", "slow", 55, "", 300, ""]],
@@ -30,6 +35,7 @@ SLOW_FAULTS: dict[str, list[list[object]]] = {
     "fleet_slow_receiver": [[0, "ground-0", "slow", 999, "", "", 208]],
     "fleet_slow_store": [[0, "store-0", "slow", 999, 312, "", ""]],
 }
+LOAD_FACTORS = {"full_size": 1.0, "full_size_26g": 1.5, "full_size_35g": 2.0}
 
 
 def write_ground_segment(directory: Path, ground_node_count: int, store_count: int) -> None:
@@ -50,21 +56,25 @@ def write_chain(directory: Path, seed: int) -> None:
     write_ground_segment(directory, 1 if directory.name == "chain_slow_store" else 3, 3)
 
 
-def limit_link_rate(link: Row) -> list[Row]:
-    rate_mbps = "500" if link["node_b"].startswith("gs-") else "450"
+def limit_link_rate(link: Row, load_factor: float) -> list[Row]:
+    rate_mbps = f"{load_factor * (500 if link['node_b'].startswith('gs-') else 450):g}"
     return [link | {"rate_mbps": rate_mbps, "planned_rate_mbps": rate_mbps}]
 
 
 def write_full_size(directory: Path, seed: int) -> None:
-    if directory.name == "full_size":
-        write_scenario(directory, replace(PROFILES["steady"], duration_s=100, drain_s=110), seed)
+    load_factor = LOAD_FACTORS.get(directory.name, 1.0)
+    if directory.name in LOAD_FACTORS:
+        steady = PROFILES["steady"]
+        arrival_gbps, duration_s = load_factor * steady.arrival_gbps, round(100 / load_factor)
+        write_scenario(directory, replace(steady, arrival_gbps=arrival_gbps, duration_s=duration_s, drain_s=110), seed)
         add_backlog(directory)
-        write_ground_segment(directory, 32, 32)
+        ground_node_count = 32 if load_factor == 1 else 48
+        write_ground_segment(directory, ground_node_count, ground_node_count)
     else:
         write_scenario(directory, Profile(6, 10, 4, 6, arrival_gbps=2, duration_s=60, must_drain=True), seed)
         replace_rows("transfers.csv", lambda row: [row | {"size_bytes": str(int(row["size_bytes"]) // 10)}], directory)
         write_ground_segment(directory, 2, 2)
-    replace_rows("links.csv", limit_link_rate, directory)
+    replace_rows("links.csv", partial(limit_link_rate, load_factor=load_factor), directory)
 
 
 def write_ground_scenario(directory: Path, seed: int) -> None:
