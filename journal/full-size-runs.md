@@ -419,3 +419,9 @@ The runs take 1.11 to 1.15 times the limit. The tail has left the ground: in run
 | row-318 | sat-0383 | 493 MB | 24.3 | 122.8 | 148.2 | 148.5 |
 | row-536 | sat-0413 | 428 MB | 41.8 | 137.2 | 146.8 | 147.3 |
 | row-633 | sat-0295 | 484 MB | 48.3 | 123.1 | 145.9 | 147.2 |
+
+## The question of the runs at a higher load
+
+What binds first when `full_size`'s link rates and arrivals double on the same 128 machines of 4 cores: the protocol, the catalog, the stores, the hosts' CPUs or their network?
+One machine cannot carry 35 Gbit/s over six hops. The last runs took 82 CPU s for each decoded GB, of which 33 were the virtual network's. That predicts 360 busy cores of 512 at 35 Gbit/s,
+and 156 on the ground, more than 32 ground hosts have. So the higher loads use 48 of the machines for the ground. Their arrivals end earlier, because 600 GB do not fit the disks.
