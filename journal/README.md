@@ -124,6 +124,7 @@ Before [One ledger](one-ledger.md), the ledger consisted of files in the stores.
 
 - [Where the time goes at full size](full-size-runs.md)
 - [Baseline](baseline.md)
+- [Figures of earlier commits](earlier-figures.md)
 - [What limits one node](node-speed.md)
 - [The cost of a byte](byte-cost.md)
 - [The passes over a byte at both ends](passes-at-the-ends.md)

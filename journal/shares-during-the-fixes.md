@@ -1,6 +1,6 @@
 # Shares on intermediate commits of 0.3.0
 
-[Performance](../docs/performance.md#cost-of-the-fixes-in-030) has the current figures.
+[Figures of earlier commits](earlier-figures.md#cost-of-the-fixes-in-030) has those of the release.
 
 `SEEDS="51 52 53" scripts/benchmark.sh simulated` on b760dff, with seeds that nothing was tuned on. All 42 runs of 600 satellites with a backlog
 keep promise 4, and 20 of the 24 runs of 150 satellites. The table has the load scenarios, and those with a violation.

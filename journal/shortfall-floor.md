@@ -103,7 +103,7 @@ A floor of .9 in every cut gave .750. **The shortfall now counts the owed rate,*
 
 ## Other results
 
-[The manual](../docs/performance.md#shares-with-a-slow-solver) has the runs with a slow solver. With 6,000 satellites, one of 163 tenants with 30 s of backlog violated the promise, and their tenth percentile was .874.
+[The manual](../docs/performance.md#shares) has the runs with a slow solver. With 6,000 satellites, one of 163 tenants with 30 s of backlog violated the promise, and their tenth percentile was .874.
 It got half of its share in the first ten seconds, and a third in the first two of a later file. Another seed had .823 before the debt of starts and this floor, so the runs do not show whether either has cost anything.
 
 The oldest file's eighth of a share could fill the links of a slow satellite, whose small files then waited for minutes. It now takes at most half of them beside shorter files. The manual's simulated runs precede this change and that of the owed rate.
