@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Installs missing packages and builds build/release/crossflow and build/release/crossflow-flight.
+# Installs missing packages and builds crossflow, crossflow-flight and crossflow-testbed in build/release.
 source "$(dirname "$0")/common.sh"
 
 install_packages build

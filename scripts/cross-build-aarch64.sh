@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Cross-builds build/aarch64/{crossflow,crossflow-flight}, and runs the coding, crypto and wire tests under qemu-user.
+# Cross-builds build/aarch64/crossflow{,-flight,-testbed}, and runs the coding, crypto and wire tests under qemu-user.
 source "$(dirname "$0")/common.sh"
 
 readonly SYSROOT=$PWD/build/aarch64-sysroot
@@ -30,4 +30,4 @@ cmake --build --preset aarch64 --parallel "$(get_job_count)" \
   --target crossflow crossflow-flight coding_tests crypto_tests wire_tests
 
 for module in coding crypto wire; do qemu-aarch64 -L "$SYSROOT" "build/aarch64/${module}_tests" --gtest_brief=1; done
-for program in crossflow crossflow-flight; do qemu-aarch64 -L "$SYSROOT" "build/aarch64/$program" --version; done
+for program in crossflow{,-flight,-testbed}; do qemu-aarch64 -L "$SYSROOT" "build/aarch64/$program" --version; done

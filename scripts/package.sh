@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Builds the Debian packages build/release/{crossflow,crossflow-flight}_VERSION_ARCHITECTURE.deb.
+# Builds the Debian packages build/release/{crossflow,crossflow-flight,crossflow-testbed}_VERSION_ARCHITECTURE.deb.
 source "$(dirname "$0")/common.sh"
 
 install_packages package

@@ -36,8 +36,11 @@ class Build:
 
 def copy_build(command: str, scale: str, output_directory: Path) -> Build:
     """The copy lets the caller rebuild the executable while the runs continue."""
-    executable, *options = shlex.split(command) + ["--scale", scale]
-    digest = hashlib.sha256(Path(executable).read_bytes() + shlex.join(options).encode()).hexdigest()
+    name, *options = shlex.split(command) + ["--scale", scale]
+    executable = Path(name).with_name("crossflow-testbed")
+    if not executable.exists():  # Version 0.3.0 has one executable.
+        executable = Path(name)
+    digest = hashlib.sha256(executable.read_bytes() + shlex.join(options).encode()).hexdigest()
     directory = output_directory / digest[:10]
     if not directory.exists():
         directory.mkdir(parents=True)

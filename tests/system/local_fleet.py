@@ -107,8 +107,14 @@ class Node:
         self.configuration_path.write_text("".join(lines))
         return self.configuration_path
 
-    def start(self) -> None:
+    def get_executable(self) -> Path:
+        """Returns the executable that accepts this node's configuration. Version 0.3.0 has only one."""
         binary = self.binary or BINARY
+        testbed_binary = binary.with_name("crossflow-testbed")
+        return testbed_binary if "emulation" in self.settings and testbed_binary.exists() else binary
+
+    def start(self) -> None:
+        binary = self.get_executable()
         command = [*self.command_prefix, str(binary), "node", "--config", str(self.write_configuration())]
         with self.log_path.open("ab") as log:
             self.process = subprocess.Popen(command, stderr=log, env=os.environ | self.environment)

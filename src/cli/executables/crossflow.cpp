@@ -1,30 +1,55 @@
-// The executable with every role and every command.
+// The executable with every role and every command. For the testbed's commands, it executes crossflow-testbed.
+#include <unistd.h>
+
+#include <CLI/CLI.hpp>
+#include <filesystem>
+
+#include "cli/common/exit_code.hpp"
 #include "cli/flight/flight_commands.hpp"
 #include "cli/ground/ground_commands.hpp"
-#include "cli/testbed/testbed_commands.hpp"
 #include "daemon/process/daemon.hpp"
 #include "ground/delivery/store_access.hpp"
 #include "ground/service/ground_services.hpp"
 #include "ground/service/store_locations.hpp"
 #include "satellite/service/satellite_service.hpp"
-#include "testbed/baselines/baselines.hpp"
-#include "testbed/emulated_network/link_emulation.hpp"
+
+namespace crossflow {
+namespace {
+
+constexpr std::pair<const char*, const char*> kTestbedCommands[] = {
+    {"emulate", "Run a scenario in real time, with one process per node"},
+    {"merge", "Combine and check the parts of an emulation across several hosts"},
+    {"simulate", "Run a scenario in one process, in virtual time"},
+    {"simulate-faults", "Check the promises on random fleets under random faults"},
+    {"simulate-fleets", "Check fairness, efficiency and latency on random fleets"},
+    {"scenario", "Create scenarios for simulate and emulate"},
+    {"report", "Write DIRECTORY/report.html for a run"}};
+
+/// Returns only on failure, with the exit code 2, because the testbed reserves 1 for a violated promise.
+int execute_testbed(char** arguments) {
+  std::error_code ignored;
+  std::string path = std::filesystem::read_symlink("/proc/self/exe", ignored).parent_path() / "crossflow-testbed";
+  arguments[0] = path.data();
+  ::execv(path.c_str(), arguments);
+  return report_error({ErrorCode::InvalidArgument,
+                       fmt::format("cannot execute {}: {}; `crossflow {}` needs the package crossflow-testbed", path,
+                                   std::strerror(errno), arguments[1])});
+}
+
+}  // namespace
+}  // namespace crossflow
 
 int main(int argument_count, char** arguments) {
   using namespace crossflow;
-  const std::unique_ptr<LinkEmulation> emulation = make_link_emulation();
-  const RoleFactory open_observed_ground_service = [&](const RoleEnvironment& environment) {
-    return emulation->open_observer().and_then(std::bind_front(open_ground_service, std::cref(environment)));
+  for (const auto& [name, description] : kTestbedCommands) {
+    if (argument_count > 1 && std::string_view(arguments[1]) == name) return execute_testbed(arguments);
+  }
+  const RoleFactory open_unobserved_ground_service = [](const RoleEnvironment& environment) {
+    return open_ground_service(environment, /*observer=*/nullptr);
   };
-  const RoleFactory open_logged_satellite_service = [&](const RoleEnvironment& environment) {
-    return emulation->open_intake_observer(environment.configuration.node.spool_bytes)
-        .and_then(std::bind_front(open_observed_satellite_service, std::cref(environment)));
-  };
-  const DaemonComponents components{.role_factories = {{Role::Satellite, open_logged_satellite_service},
+  const DaemonComponents components{.role_factories = {{Role::Satellite, open_satellite_service},
                                                        {Role::Station, open_station_service},
-                                                       {Role::Ground, open_observed_ground_service}},
-                                    .network_driver = *emulation,
-                                    .baselines = &kBaselines,
+                                                       {Role::Ground, open_unobserved_ground_service}},
                                     .check_stores = check_store_count};
 
   return run_command_line("crossflow", argument_count, arguments, [&](CLI::App& app, int& exit_code) {
@@ -40,9 +65,6 @@ int main(int argument_count, char** arguments) {
     add_policy_commands(app, exit_code);
     add_plan_commands(app, exit_code);
 
-    add_emulate_commands(app, exit_code);
-    add_simulate_commands(app, exit_code);
-    add_scenario_commands(app, exit_code);
-    add_report_commands(app, exit_code);
+    for (const auto& [name, description] : kTestbedCommands) app.add_subcommand(name, description);  // For --help.
   });
 }

@@ -55,7 +55,9 @@ void add_emulate_command(CLI::App& app, int& exit_code) {
                    "A directory or s3://BUCKET/PREFIX for the store; may be repeated")
       ->allow_extra_args(false);
   command->add_option("--catalog", options->catalog, "The postgresql:// URI of an empty database. Default: SQLite");
-  command->add_option("--node-executable", options->node_executable, "Run the nodes of another release or build")
+  command
+      ->add_option("--node-executable", options->node_executable,
+                   "The crossflow-testbed of another build, or the crossflow of 0.3.0")
       ->check(CLI::ExistingFile);
   command
       ->add_option("--sample-program", options->sampled_programs,

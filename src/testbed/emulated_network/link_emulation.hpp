@@ -1,4 +1,4 @@
-// The [emulation] section of a node's configuration (docs/configuration.md).
+// The [emulation] section of a node's configuration (docs/testbed.md).
 #pragma once
 
 #include "daemon/configuration/configuration.hpp"

@@ -72,7 +72,8 @@ void print_send_instructions(const RunContext& context) {
       "The constellation is running. In another terminal, send a file from satellite {}:\n\n"
       "  {} send --socket {} --tenant={} --wait FILE\n\n"
       "Delivered files appear under {}. Press Ctrl-C to stop.\n",
-      scenario.nodes[satellite].name, quote_for_shell(std::filesystem::read_symlink("/proc/self/exe")),
+      scenario.nodes[satellite].name,
+      quote_for_shell(std::filesystem::read_symlink("/proc/self/exe").replace_filename("crossflow")),
       quote_for_shell(socket_path), quote_for_shell(tenant), context.deployment.store_locations.front());
   std::fflush(stdout);
 }

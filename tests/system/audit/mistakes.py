@@ -108,7 +108,8 @@ class SpoolOperator(Operator):
             self.spool.rename(self.volume)
         self.history.append(Event("disk_loss", node=self.name, start=0))
         self.require_fault([self.node], "holds no spool")
-        run_crossflow("spool", "adopt", "--config", self.node.configuration_path)
+        command = self.node.get_executable(), "spool", "adopt", "--config", self.node.configuration_path
+        subprocess.run(command, check=True, capture_output=True)
         wait_until(lambda: "spool" not in self.node.get_faults())
         self.record_mistake("spool_wrong")
         with self.stop_node(self.node):
