@@ -105,14 +105,16 @@ run_simulated_suite() {
 }
 
 run_targets_suite() {
+  local tenfold_scenarios=(tenfold_{steady,saturated,burst,outage})
   for seed in "${seeds[@]}"; do
     for name in "${mesh_scenarios[@]}" "${variant_scenarios[@]}" tenfold_bytes; do
       start_simulation targets "$seed" "$name" --scale 0.1
     done
   done
   start_simulation full-rate "${seeds[0]}" degraded_small_buffers --duration 62 --drain 0
-  for name in tenfold_{steady,saturated}; do
-    run_scenario full-rate "${seeds[0]}" "$name" simulate --no-payload --duration 62 --drain 0
+  for seed in "${seeds[@]}"; do
+    "$PYTHON" benchmarks/mesh/write_tenfold_scenarios.py "$output_directory/scenarios" "$seed" "${tenfold_scenarios[@]}"
+    for name in "${tenfold_scenarios[@]}"; do start_simulation tenfold "$seed" "$name" --scale 0.002; done
   done
 }
 

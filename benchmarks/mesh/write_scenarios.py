@@ -126,16 +126,6 @@ def kill_coordinators(directory: Path) -> None:
     write_csv(directory / "faults.csv", "at_s node action duration_s", faults)
 
 
-def make_tenfold_variant(profile: str) -> Variant:
-    """Multiplies the rates and the file sizes by 10. The relay buffer is a node's default for a port of 25 Gbit/s."""
-    return Variant(
-        profile,
-        replace_row=partial(multiply_rates, 10),
-        settings="backhaul_rate_mbps = 100_000\nrelay_buffer_bytes = 468_750_000\n",
-        edit_directory=partial(replace_rows, "transfers.csv", partial(multiply_size, 10)),
-    )
-
-
 VARIANTS = {
     "domains_of_15": Variant("saturated", "nodes.csv", partial(resize_domain, 15)),
     "domains_of_200": Variant("saturated", "nodes.csv", partial(resize_domain, 200)),
@@ -156,8 +146,6 @@ VARIANTS = {
     "steady_backlog": Variant("steady", edit_directory=add_backlog),
     "tenfold_bytes": Variant("saturated", "transfers.csv", partial(multiply_size, 10)),
     "steady_fiftieth_bytes": Variant("steady", "transfers.csv", partial(multiply_size, 0.02)),
-    "tenfold_steady": make_tenfold_variant("steady"),
-    "tenfold_saturated": make_tenfold_variant("saturated"),
 }
 
 

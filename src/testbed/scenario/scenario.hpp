@@ -2,6 +2,7 @@
 // run. Rates and sizes are already scaled.
 #pragma once
 
+#include <array>
 #include <filesystem>
 #include <optional>
 #include <set>
@@ -120,6 +121,15 @@ struct SlowFault {
   SpeedLimit limit;
 };
 
+/// The CPU time that `simulate` charges. The defaults were measured on Zen 3 cores (journal/simulated-processors.md).
+struct ProcessorCosts {
+  std::array<std::optional<double>, 3> core_counts;  ///< Indexed by Role. nullopt is infinitely fast.
+  Duration step_time = 100us;
+  double hop_s_per_gb = 1.1;     ///< Half to receive a data packet, and half to send it.
+  double source_s_per_gb = 2.6;  ///< In addition, to accept, read and encrypt a satellite's own data.
+  double ground_s_per_gb = 3;    ///< To receive, decode, verify and store.
+};
+
 struct Scenario {
   std::string name;
   std::uint64_t seed = 1;
@@ -137,6 +147,8 @@ struct Scenario {
   std::optional<StorageSpeed> spool_speed;
   std::optional<StorageSpeed> store_speed;
   double core_slowdown = 1;  ///< Only for `simulate`: how much longer than a server a satellite takes to solve a round.
+  ProcessorCosts processors;
+  Duration refusal_retry_interval = 500ms;  ///< Only for `simulate`: when a client submits a refused file again.
 
   std::vector<ScenarioNode> nodes;  ///< The ground nodes are last.
   std::vector<ScenarioLink> links;

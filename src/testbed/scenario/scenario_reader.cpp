@@ -38,6 +38,15 @@ void check_cell(CsvRow& row, std::string_view column, const Result<>& result) {
   if (!result) row.reject_cell(column, result.error().message);
 }
 
+void read_processor_costs(ConfigurationTable& table, ProcessorCosts& costs) {
+  costs.core_counts = {table.get_number("satellite_cores", 0.01, 1000), table.get_number("station_cores", 0.01, 1000),
+                       table.get_number("ground_cores", 0.01, 1000)};
+  costs.step_time = table.get_duration("step_cpu_us", 1us, 0, 1e6).value_or(costs.step_time);
+  costs.hop_s_per_gb = table.get_number("hop_cpu_s_per_gb", 0.01, 1e6).value_or(costs.hop_s_per_gb);
+  costs.source_s_per_gb = table.get_number("source_cpu_s_per_gb", 0, 1e6).value_or(costs.source_s_per_gb);
+  costs.ground_s_per_gb = table.get_number("ground_cpu_s_per_gb", 0.01, 1e6).value_or(costs.ground_s_per_gb);
+}
+
 /// The parts of a StorageSpeed that scenario.toml states.
 struct StatedSpeed {
   std::optional<Rate> rate;
@@ -149,6 +158,9 @@ class ScenarioReader {
         table.get_duration("backhaul_delay_ms", 1ms, 0, kMaxDelayMilliseconds).value_or(defaults.backhaul_delay);
     scenario_.backhaul_rate = table.get_rate("backhaul_rate_mbps").value_or(defaults.backhaul_rate) * overrides_.scale;
     scenario_.core_slowdown = table.get_number("core_slowdown", 0, 1000).value_or(defaults.core_slowdown);
+    read_processor_costs(table, scenario_.processors);
+    scenario_.refusal_retry_interval =
+        table.get_duration("refusal_retry_s", 1s, 0.1, kMaxRunSeconds).value_or(defaults.refusal_retry_interval);
     stated_spool_speed_ = {table.get_rate("intake_rate_mbps"),
                            table.get_duration("spool_sync_ms", 1ms, 0, kMaxDelayMilliseconds)};
     stated_store_speed_ = {table.get_rate("store_rate_mbps"),

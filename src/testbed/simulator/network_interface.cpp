@@ -83,7 +83,7 @@ DatagramSink& NetworkInterface::start_sending(TimePoint now, BurstPool& pool) {
   return *this;
 }
 
-void NetworkInterface::finish_sending() {
+ByteCount NetworkInterface::finish_sending() {
   send_pending_datagram();
   for (const PortIndex index : sending_ports_) {
     std::unique_ptr<PacketBurst> burst = std::move(ports_[index].open_burst);
@@ -97,6 +97,7 @@ void NetworkInterface::finish_sending() {
     outgoing_.push_back({std::move(burst), sent.destination.node_index, sent.packets.front().arrival});
   }
   sending_ports_.clear();
+  return std::exchange(sent_data_bytes_, 0);
 }
 
 MutableByteView NetworkInterface::append_datagram(PortIndex port, std::size_t size) {
@@ -113,6 +114,7 @@ void NetworkInterface::send_pending_datagram() {
   Port& port = ports_[port_index];
   ++counters_.sent_datagrams;
   counters_.sent_bytes += wire_bytes;
+  if (is_data_packet(send_buffer_)) sent_data_bytes_ += wire_bytes;
   PacketTransit delivery = is_isolated_ ? PacketTransit{.outcome = PacketOutcome::Lost}
                                         : ports_[port.model_port].model.send_packet(wire_bytes, send_time_);
   if (port.path_model) delivery = port.path_model->forward_packet(wire_bytes, delivery);

@@ -66,7 +66,7 @@ class NetworkInterface final : private DatagramSink {
 
   /// While isolated, the interface drops everything that is sent or arrives.
   void set_isolated(bool is_isolated) { is_isolated_ = is_isolated; }
-  void set_receive_rate(std::optional<Rate> rate) { receive_buffer_.set_rate(rate); }
+  ReceiveBuffer& get_receive_buffer() { return receive_buffer_; }
 
   /// Returns the datagrams that have arrived by `now`, those of each port in the order of arrival. They are valid until
   /// `pool` is used for sending.
@@ -75,9 +75,9 @@ class NetworkInterface final : private DatagramSink {
   [[nodiscard]] TimePoint get_next_arrival() const { return next_arrival_; }
   void add_incoming_burst(std::unique_ptr<PacketBurst> burst, TimePoint first_arrival);
 
-  /// Call finish_sending() after the last datagram.
+  /// Call finish_sending() after the last datagram. It returns the size of the data packets among them.
   DatagramSink& start_sending(TimePoint now, BurstPool& pool);
-  void finish_sending();
+  ByteCount finish_sending();
   struct OutgoingBurst {
     std::unique_ptr<PacketBurst> burst;
     // Copies, so that the serial exchange between two steps does not load the burst into its cache.
@@ -117,6 +117,7 @@ class NetworkInterface final : private DatagramSink {
   ImpairmentCounters impairments_;
 
   TimePoint send_time_;
+  ByteCount sent_data_bytes_ = 0;
   BurstPool* pool_ = nullptr;
   std::vector<PortIndex> sending_ports_;
   Bytes send_buffer_;

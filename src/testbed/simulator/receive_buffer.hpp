@@ -1,4 +1,4 @@
-// The socket buffer of a simulated process that reads at a limited rate.
+// The socket buffer of a simulated process that reads at a limited rate, or a limited size in each step.
 #pragma once
 
 #include <deque>
@@ -19,11 +19,12 @@ struct SimulatedDatagram {
 
 class ReceiveBuffer {
  public:
-  /// The smallest default of `socket_buffer_bytes`.
-  static constexpr std::size_t kCapacityBytes = 16 << 20;
-
   /// nullopt is unlimited.
   void set_rate(std::optional<Rate> rate) { rate_ = rate; }
+  void set_size_limits(ByteCount capacity_bytes, ByteCount step_bytes) {
+    capacity_bytes_ = capacity_bytes;
+    step_bytes_ = step_bytes;
+  }
   /// Queues the arrived `datagrams` that fit, and replaces them with those that the process has read by `now`. They are
   /// valid until the next call.
   void pass_datagrams(std::vector<SimulatedDatagram>& datagrams, TimePoint now);
@@ -37,6 +38,8 @@ class ReceiveBuffer {
   };
 
   std::optional<Rate> rate_;
+  ByteCount capacity_bytes_ = 16 << 20;  // The smallest default of `socket_buffer_bytes`.
+  std::optional<ByteCount> step_bytes_;
   std::deque<Entry> queue_;
   std::size_t queued_bytes_ = 0;
   TimePoint read_time_ = TimePoint::min();  // Before it, the process is busy with the last datagram.

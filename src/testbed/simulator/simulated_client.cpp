@@ -7,7 +7,6 @@
 namespace crossflow {
 namespace {
 
-constexpr Duration kRetryInterval = 500ms;
 /// The copy of a failed file occupies the spool until its operator cancels it.
 constexpr Duration kKeptCopyLifetime = 3s;
 
@@ -140,7 +139,8 @@ Result<std::optional<AcceptedFile>> SimulatedClient::copy_segments(RunningUpload
 void SimulatedClient::finish_submission(std::size_t index, const Result<>& result) {
   const SubmissionOutcome outcome = result ? SubmissionOutcome::Accepted : classify_error(result.error().code);
   attempts_.push_back(make_attempt(running_requests_.at(index), outcome, result ? "" : result.error().message));
-  finish_request(index, outcome == SubmissionOutcome::Refused || outcome == SubmissionOutcome::Unanswered);
+  finish_request(index, outcome == SubmissionOutcome::Refused || outcome == SubmissionOutcome::Unanswered,
+                 outcome == SubmissionOutcome::Refused ? scenario_.refusal_retry_interval : kRetryInterval);
   if (!result) return;
   const Submission& submission = submissions_[index];
   const TransferKey key = scenario_.get_file_key(submission.row);
@@ -157,9 +157,9 @@ void SimulatedClient::cancel_file(std::size_t index, TimePoint process_time) {
       key, [this, index](const Result<TransferStatus>& status) { finish_request(index, !status); }, process_time);
 }
 
-void SimulatedClient::finish_request(std::size_t index, bool must_retry) {
+void SimulatedClient::finish_request(std::size_t index, bool must_retry, Duration retry_interval) {
   const Request request = running_requests_.extract(index).mapped();
-  if (must_retry) due_requests_.emplace(now_ + kRetryInterval, request);
+  if (must_retry) due_requests_.emplace(now_ + retry_interval, request);
 }
 
 ObservedSubmission SimulatedClient::make_attempt(const Request& request, SubmissionOutcome outcome,

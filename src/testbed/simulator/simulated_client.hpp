@@ -52,6 +52,8 @@ class SimulatedClient {
   std::vector<ClientOutcome>& get_outcomes() { return outcomes_; }
 
  private:
+  static constexpr Duration kRetryInterval = 500ms;
+
   enum class Action : std::uint8_t { Submit, Cancel };
   struct Request {
     std::size_t index;
@@ -66,7 +68,7 @@ class SimulatedClient {
   Result<std::optional<AcceptedFile>> copy_segments(RunningUpload& running);
   void finish_submission(std::size_t index, const Result<>& result);
   void cancel_file(std::size_t index, TimePoint process_time);
-  void finish_request(std::size_t index, bool must_retry);
+  void finish_request(std::size_t index, bool must_retry, Duration retry_interval = kRetryInterval);
   void query_status(const TransferKey& key);
   void close_transfer(const TransferKey& key, const std::optional<TransferStatus>& status);
   [[nodiscard]] ObservedSubmission make_attempt(const Request& request, SubmissionOutcome outcome,

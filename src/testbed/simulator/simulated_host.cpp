@@ -2,6 +2,7 @@
 
 #include <charconv>
 
+#include "base/wire/packet.hpp"
 #include "node/ground/ground_node.hpp"
 #include "node/ground/station_node.hpp"
 #include "node/satellite/satellite_node.hpp"
@@ -16,6 +17,10 @@ namespace {
 
 /// A service manager starts a node again this long after it has failed to start.
 constexpr Duration kStartRetryInterval = 1s;
+/// The default of `socket_buffer_bytes` for ports that are fast enough to overload a processor.
+constexpr double kSocketBufferBytes = 64 << 20;
+/// Control messages do not shrink with the scale.
+constexpr ByteCount kMinSocketBufferBytes = 256 << 10;
 
 }  // namespace
 
@@ -47,7 +52,13 @@ SimulatedHost::SimulatedHost(HostSettings settings, const HostEnvironment& envir
       control_profile_(
           *environment.round_cache,
           {environment.scenario.core_slowdown, settings_.node.poll_interval, environment.summary_codec.get()}, seed),
-      memory_faults_{settings_.node.symbol_format.get_symbol_bytes(), Random(random_())} {}
+      memory_faults_{settings_.node.symbol_format.get_symbol_bytes(), Random(random_())},
+      processor_(environment.scenario, settings_.identity.role, settings_.node.poll_interval) {
+  if (const std::optional<ByteCount> step_bytes = processor_.get_receive_limit()) {
+    const auto capacity_bytes = static_cast<ByteCount>(kSocketBufferBytes * environment.scenario.scale);
+    interface_.get_receive_buffer().set_size_limits(std::max(capacity_bytes, kMinSocketBufferBytes), *step_bytes);
+  }
+}
 
 SimulatedHost::~SimulatedHost() {
   if (process_) process_->kill_file_systems();
@@ -81,12 +92,18 @@ void SimulatedHost::run_process(std::span<const NetworkInterface::ReceivedDatagr
   while (process_->executor->advance_job(process_time)) {
     if (process_->has_crashed()) return kill_process();
   }
-  for (const auto& [port, arrival, bytes, wire_bytes] : datagrams)
+  StepWork work;
+  for (const auto& [port, arrival, bytes, wire_bytes] : datagrams) {
+    if (is_data_packet(bytes)) work.received_bytes += wire_bytes;
     node.handle_datagram(port, bytes, arrival + offset, process_time);
+  }
   client_.send_requests(process_time, get_wall_clock(*process_).to_wall_time(process_time));
   const std::uint64_t sent_count = interface_.get_counters().sent_datagrams;
+  const ByteCount source_bytes = get_source_bytes();
   node.poll(process_time, interface_.start_sending(now_, pool));
-  interface_.finish_sending();
+  work.sent_bytes = interface_.finish_sending();
+  work.source_bytes = get_source_bytes() - source_bytes;
+  processor_.charge_step(work, now_);
   coalescer_.record_step(now_, datagrams.size() + interface_.get_counters().sent_datagrams - sent_count,
                          node.tolerates_late_steps());
 
@@ -95,6 +112,13 @@ void SimulatedHost::run_process(std::span<const NetworkInterface::ReceivedDatagr
   const OptionalTime wake_time = get_earliest(node_wake_time, process_->executor->get_wake_time());
   wake_time_ = std::min({wake_time ? *wake_time - offset : TimePoint::max(),
                          client_.get_wake_time().value_or(TimePoint::max()), control_profile_.get_wake_time()});
+}
+
+ByteCount SimulatedHost::get_source_bytes() const {
+  SatelliteNode* const satellite = get_satellite();
+  if (satellite == nullptr) return 0;
+  const SenderCounters& counters = satellite->get_sender().get_counters();
+  return (counters.original_symbols + counters.repair_symbols) * settings_.node.symbol_format.get_symbol_bytes();
 }
 
 Result<> SimulatedHost::start_process(TimePoint now) {
@@ -197,7 +221,7 @@ void SimulatedHost::set_conditions(const HostConditions& conditions, TimePoint n
 void SimulatedHost::set_speed_limit(const SpeedLimit& limit, TimePoint now) {
   speed_limit_ = limit;
   wake_time_ = now;
-  interface_.set_receive_rate(limit.receive_rate);
+  interface_.get_receive_buffer().set_rate(limit.receive_rate);
   if (process_) process_->executor->set_limit(limit, now + process_->clock_offset);
 }
 

@@ -14,6 +14,7 @@
 #include "testbed/simulator/memory_faults.hpp"
 #include "testbed/simulator/network_interface.hpp"
 #include "testbed/simulator/omitted_payload.hpp"
+#include "testbed/simulator/processor.hpp"
 #include "testbed/simulator/scaled_summary_codec.hpp"
 #include "testbed/simulator/simulated_client.hpp"
 #include "testbed/simulator/virtual_executor.hpp"
@@ -84,7 +85,8 @@ class SimulatedHost final : private ReceiverObserver {
   void run_step(TimePoint now, BurstPool& pool);
   /// Returns the time before which run_step() has nothing to do.
   [[nodiscard]] TimePoint get_wake_time() const {
-    return std::min(wake_time_, std::max(interface_.get_next_arrival(), coalescer_.get_end_time()));
+    return std::max(std::min(wake_time_, std::max(interface_.get_next_arrival(), coalescer_.get_end_time())),
+                    processor_.get_next_step_time());
   }
 
   void set_conditions(const HostConditions& conditions, TimePoint now);
@@ -116,6 +118,7 @@ class SimulatedHost final : private ReceiverObserver {
   /// Returns why the last attempt to start a process failed, or nullopt if it succeeded.
   [[nodiscard]] const std::optional<Error>& get_start_error() const { return start_error_; }
   [[nodiscard]] const ControlProfile& get_control_profile() const { return control_profile_; }
+  [[nodiscard]] const Processor& get_processor() const { return processor_; }
   [[nodiscard]] std::uint64_t get_memory_flip_count() const { return memory_faults_.flip_count; }
   [[nodiscard]] std::uint64_t get_crash_count(bool loses_power) const { return crash_counts_[loses_power]; }
 
@@ -130,6 +133,8 @@ class SimulatedHost final : private ReceiverObserver {
   void count_operation(SimulatedDisk* disk);
   CatalogSettings connect_catalog(const DeliveryStoreSettings& store_settings);
   void run_process(std::span<const NetworkInterface::ReceivedDatagram> datagrams, BurstPool& pool);
+  /// Returns the bytes that the process has read from its spool to send them.
+  [[nodiscard]] ByteCount get_source_bytes() const;
   [[nodiscard]] WallClock get_wall_clock(const Process& process) const;
   void on_decoded(const DecodedRange& range) override;
   [[nodiscard]] ByteView get_omitted_prefix(std::uint64_t stream_id) const override {
@@ -152,6 +157,7 @@ class SimulatedHost final : private ReceiverObserver {
   HostConditions conditions_;
   SpeedLimit speed_limit_;
   MemoryFaults memory_faults_;
+  Processor processor_;
   std::optional<ArmedCrash> armed_crash_;
   std::uint64_t crash_counts_[2] = {};
 

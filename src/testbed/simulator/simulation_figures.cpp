@@ -58,6 +58,17 @@ void add_control_figures(Simulation& simulation, RunRecord& record) {
   }
 }
 
+void add_processor_figures(Simulation& simulation, RunRecord& record) {
+  for (const Role role : {Role::Satellite, Role::Station, Role::Ground}) {
+    std::vector<double> busy_cores;
+    for (const NodeIndex node : record.scenario.list_nodes(role)) {
+      const double charged_s = simulation.get_hosts()[node].get_processor().get_charged_seconds();
+      if (record.description.end_s > 0) busy_cores.push_back(charged_s / record.description.end_s);
+    }
+    add_mean_and_max(record, fmt::format("{}_busy_cores", to_string(role)), busy_cores);
+  }
+}
+
 void add_memory_figures(Simulation& simulation, RunRecord& record) {
   rusage usage{};
   ::getrusage(RUSAGE_SELF, &usage);
@@ -87,6 +98,7 @@ std::uint64_t get_heap_bytes() {
 void add_simulation_figures(Simulation& simulation, RunRecord& record) {
   add_downlink_utilization(record);
   add_control_figures(simulation, record);
+  add_processor_figures(simulation, record);
   add_memory_figures(simulation, record);
 }
 

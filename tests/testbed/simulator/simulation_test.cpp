@@ -63,6 +63,17 @@ TEST(SimulationTest, FullDiskCausesRefusalsUntilItEnds) {
   EXPECT_GE(record.deliveries[1].accepted_s, 10);
 }
 
+TEST(SimulationTest, ClientRepeatsARefusedSubmissionAfterTheScenariosInterval) {
+  TestScenario scenario = make_chain_scenario();
+  scenario.refusal_retry_interval = 20s;
+  scenario.add_file(0, 1'000'000, /*start_s=*/1);
+  scenario.faults = {{0.1, 0, FaultAction::DiskFull, 9.9}};
+  const RunRecord record = Simulation(scenario, make_audited_setup(scenario)).finish_run();
+  ASSERT_TRUE(has_kept_promises(record));
+  EXPECT_EQ(record.deliveries[0].refusal_count, 1U);
+  EXPECT_NEAR(record.deliveries[0].accepted_s.value(), 21, 0.1);
+}
+
 TEST(SimulationTest, ClockSkewDoesNotStopAContactThatSeemsToHaveEnded) {
   TestScenario scenario = make_chain_scenario();
   scenario.links[1].end_s = 20;

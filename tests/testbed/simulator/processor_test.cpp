@@ -1,0 +1,75 @@
+// The finite CPU time of simulated nodes.
+#include "tests/testbed/scenario/sample_scenario.hpp"
+#include "tests/testbed/simulator/test_scenario.hpp"
+
+namespace crossflow {
+namespace {
+
+/// One core then handles 1 MB/s.
+constexpr double kSlowSecondsPerGigabyte = 1000;
+
+/// 10 MB, which the links deliver in 2 s. Only the test's own costs are significant.
+TestScenario make_fast_scenario() {
+  TestScenario scenario = make_chain_scenario({.rate = 50_mbps, .delay = 5ms});
+  scenario.processors = {.step_time = 0us, .hop_s_per_gb = 0.01, .source_s_per_gb = 0, .ground_s_per_gb = 0.01};
+  for (int index = 0; index < 10; ++index) scenario.add_file(0, 1'000'000);
+  return scenario;
+}
+
+void set_core_count(Scenario& scenario, Role role, double core_count) {
+  scenario.processors.core_counts[static_cast<std::size_t>(role)] = core_count;
+}
+
+double measure_last_receipt_s(const Scenario& scenario, bool has_payload = false) {
+  const RunRecord record = Simulation(scenario, make_simulation_setup(scenario, {}, has_payload)).finish_run();
+  EXPECT_TRUE(has_kept_promises(record));
+  return record.scores.last_receipt_s.value();
+}
+
+TEST(ProcessorTest, ScenarioStatesCoresAndCosts) {
+  const SampleScenario sample{.settings = "duration_s = 9\nstation_cores = 0.5\nstep_cpu_us = 7\nhop_cpu_s_per_gb = 4"};
+  const ProcessorCosts costs = require_value(sample.read_files({.scale = 0.5})).processors;
+  EXPECT_EQ(costs.core_counts, (std::array<std::optional<double>, 3>{std::nullopt, 0.5, std::nullopt}));
+  EXPECT_EQ(costs.step_time, 7us);
+  EXPECT_EQ(costs.hop_s_per_gb, 4);
+  EXPECT_EQ(costs.ground_s_per_gb, ProcessorCosts().ground_s_per_gb);
+  EXPECT_FALSE(SampleScenario{.settings = "duration_s = 9\nground_cores = 0"}.read_files({}));
+}
+
+TEST(ProcessorTest, CostsWithoutCoreCountsDelayNothing) {
+  TestScenario scenario = make_fast_scenario();
+  const double unlimited_s = measure_last_receipt_s(scenario);
+  EXPECT_LT(unlimited_s, 2.5);
+  scenario.processors.hop_s_per_gb = kSlowSecondsPerGigabyte;
+  EXPECT_EQ(measure_last_receipt_s(scenario), unlimited_s);
+}
+
+TEST(ProcessorTest, RateOfARelayFollowsItsCoresWithAndWithoutPayload) {
+  TestScenario scenario = make_fast_scenario();
+  scenario.processors.hop_s_per_gb = kSlowSecondsPerGigabyte;
+  set_core_count(scenario, Role::Satellite, 1);
+  for (const bool has_payload : {true, false}) EXPECT_NEAR(measure_last_receipt_s(scenario, has_payload), 11.5, 1);
+  set_core_count(scenario, Role::Satellite, 2);
+  EXPECT_NEAR(measure_last_receipt_s(scenario), 5.8, 0.6);
+}
+
+TEST(ProcessorTest, SourceAndGroundPayTheirOwnCosts) {
+  for (const Role role : {Role::Satellite, Role::Ground}) {
+    TestScenario scenario = make_fast_scenario();
+    set_core_count(scenario, role, 2);
+    (role == Role::Ground ? scenario.processors.ground_s_per_gb : scenario.processors.source_s_per_gb) =
+        kSlowSecondsPerGigabyte;
+    EXPECT_NEAR(measure_last_receipt_s(scenario), 5.8, 0.8) << to_string(role);
+  }
+}
+
+TEST(ProcessorTest, ScaledByteCostsAsMuchAsTheBytesThatItRepresents) {
+  Scenario scenario{.scale = 0.01, .processors = {.core_counts = {4}, .step_time = 4ms, .hop_s_per_gb = 2}};
+  Processor processor(scenario, Role::Satellite, /*poll_interval=*/1ms);
+  processor.charge_step({.received_bytes = 1'000'000, .sent_bytes = 1'000'000}, to_virtual_time(1));
+  EXPECT_DOUBLE_EQ(processor.get_charged_seconds(), 0.204);
+  EXPECT_NEAR(to_run_seconds(processor.get_next_step_time()), 1.05, 1e-6);
+}
+
+}  // namespace
+}  // namespace crossflow
