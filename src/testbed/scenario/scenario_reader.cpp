@@ -34,6 +34,9 @@ std::optional<double> get_seconds(CsvRow& row, std::string_view column) {
   return row.get_number(column, -kMaxTimeSeconds, kMaxTimeSeconds);
 }
 
+/// fmt 9 ignores a precision in its escaping format.
+std::string quote_cell(std::string_view text) { return fmt::format("{:?}", fmt::format("{:.80}", text)); }
+
 void check_cell(CsvRow& row, std::string_view column, const Result<>& result) {
   if (!result) row.reject_cell(column, result.error().message);
 }
@@ -126,7 +129,7 @@ class ScenarioReader {
   NodeIndex get_node(CsvRow& row, std::string_view column) const {
     const auto entry = node_indices_.find(row.get_text(column));
     if (entry != node_indices_.end()) return entry->second;
-    row.reject_cell(column, fmt::format(R"(node "{:.80}" is not in nodes.csv)", row.get_text(column)));
+    row.reject_cell(column, fmt::format("node {} is not in nodes.csv", quote_cell(row.get_text(column))));
     return 0;
   }
 
@@ -218,7 +221,8 @@ class ScenarioReader {
         return node.role != Role::Satellite && (node.name == name || node.region == name);
       };
       if (std::ranges::none_of(scenario_.nodes, is_named))
-        row.reject_cell(column, fmt::format(R"("{:.80}" is no station, ground node or region)", row.get_text(column)));
+        row.reject_cell(column,
+                        fmt::format("{} is no station, ground node or region", quote_cell(row.get_text(column))));
     }
     const BackhaulRule& rule = scenario_.backhaul_rules.emplace_back(
         BackhaulRule{std::string(row.get_text("node_a")), std::string(row.get_text("node_b")),
@@ -279,7 +283,7 @@ class ScenarioReader {
     const std::string domain(row.get_text("domain"));
     check_cell(row, "tenant", validate_tenant_name(tenant));
     if (!domain.empty() && !domains_.contains(domain)) {
-      row.reject_cell("domain", fmt::format(R"(no satellite in nodes.csv has the domain "{:.80}")", domain));
+      row.reject_cell("domain", fmt::format("no satellite in nodes.csv has the domain {}", quote_cell(domain)));
     }
     if (!tenant_rows_.emplace(tenant, domain).second) {
       row.reject_cell("tenant", fmt::format(R"("{}" occurs twice with the same domain)", tenant));
@@ -299,7 +303,7 @@ class ScenarioReader {
                               .deadline_s = row.get_number("deadline_s", 0, kMaxDeadlineSeconds)};
     if (scenario_.nodes[transfer.node].role != Role::Satellite) row.reject_cell("node", "expected a satellite");
     if (!scenario_.policy.contains(transfer.tenant)) {
-      row.reject_cell("tenant", fmt::format(R"(tenant "{:.80}" is not in tenants.csv)", transfer.tenant));
+      row.reject_cell("tenant", fmt::format("tenant {} is not in tenants.csv", quote_cell(transfer.tenant)));
     }
     if (transfer.size_bytes > kMaxFileBytes) {
       row.reject_cell("size_bytes", fmt::format("{} bytes after scaling exceeds the limit of {}", transfer.size_bytes,
@@ -336,7 +340,7 @@ class ScenarioReader {
     const std::string name(row.get_text("store"));
     check_cell(row, "store", check_subject_name(name));
     if (node_indices_.contains(name) || find_store(name))
-      row.reject_cell("store", fmt::format(R"("{:.80}" is already the name of a node or a store)", name));
+      row.reject_cell("store", fmt::format("{} is already the name of a node or a store", quote_cell(name)));
     if (scenario_.stores.size() == kMaxScenarioStores)
       row.reject_cell("store", fmt::format("the limit is {} stores", kMaxScenarioStores));
     scenario_.stores.push_back({name, {get_rate(row, "rate_mbps"), get_milliseconds(row, "sync_ms")}});

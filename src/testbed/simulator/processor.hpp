@@ -18,7 +18,7 @@ class Processor {
  public:
   Processor(const Scenario& scenario, Role role, Duration poll_interval)
       : poll_interval_(poll_interval),
- core_count_(scenario.processors.core_counts[static_cast<std::size_t>(role)]),
+        core_count_(scenario.processors.core_counts[static_cast<std::size_t>(role)]),
         step_s_(to_seconds(scenario.processors.step_time)),
         send_s_per_byte_(scenario.processors.hop_s_per_gb / 2e9 / scenario.scale),
         receive_s_per_byte_(role == Role::Ground ? scenario.processors.ground_s_per_gb / 1e9 / scenario.scale
@@ -34,7 +34,8 @@ class Processor {
     next_step_time_ = end_time_ - poll_interval_;
   }
 
-  /// Steps are multiples of `poll_interval`. The next one is that within which the cores become free, so they lose no time.
+  /// Steps are multiples of `poll_interval`. The next one is that within which the cores become free, so they lose no
+  /// time.
   [[nodiscard]] TimePoint get_next_step_time() const { return next_step_time_; }
   /// Returns how many bytes one step may receive, or nullopt if the cores are infinitely fast.
   [[nodiscard]] std::optional<ByteCount> get_receive_limit() const {
