@@ -296,7 +296,7 @@ paths:
       responses:
         "200":
           description: >-
-            `files`; `cursor`, which is null on the last page; `journal_gaps`, the entries whose files are unknown; and
+            `files`; `cursor`, which is null on the last page; `journal_gaps`, the entries whose files are unknown; `unlisted_files`, those of them in a store; and
             `is_complete`, which is false during the search.
           content: { application/json: { schema: { type: object } } }
         default: { $ref: "#/components/responses/Error" }

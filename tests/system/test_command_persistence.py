@@ -232,8 +232,7 @@ def test_overruling_command_is_refused_while_every_store_is_down(fleet: LocalFle
     operator.queue_command("set", "source", "log.level=")
 
 
-@pytest.mark.parametrize("ground_name", ["ground", pytest.param("other", marks=pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="only the accepting node knows that the backup has failed"))])
+@pytest.mark.parametrize("ground_name", ["ground", "other"])
 def test_command_is_unconfirmed_until_a_store_has_it(fleet: LocalFleet, ground_name: str) -> None:
     configure_commanded_fleet(fleet)
     fleet.add_node("other", "ground")

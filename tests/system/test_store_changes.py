@@ -246,7 +246,6 @@ def test_rebuild_names_the_damaged_entry_whose_file_it_omits(fleet):
     assert str(entry) in rebuild_catalog(fleet)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a rebuild reads only the journal")
 def test_rebuild_from_a_damaged_journal_reports_the_file_that_it_omits(fleet):
     start_chain(fleet, "scene").stop()
     [entry] = fleet.store_directory.glob(".crossflow/journal/*/2")

@@ -13,6 +13,7 @@ from contextlib import nullcontext, suppress
 from pathlib import Path
 
 import pytest
+from catalog_access import run_sql
 from local_fleet import BINARY, TENANT, run_crossflow, wait_until
 from minio_server import BUCKET
 from postgres_server import PostgresServer
@@ -168,11 +169,10 @@ def test_operator_is_warned_of_two_stores_in_one_bucket(fleet, minio):
     wait_until(lambda: "stores 0 and 2 share a bucket" in run_store_command(ground, "show").stderr)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the choice of a store ignores its volume")
 def test_copy_avoids_the_volume_of_its_file(fleet):
     ground, stores = start_pair(fleet)
     with tempfile.TemporaryDirectory(dir="/dev/shm") as directory:
-        run_store_command(ground, "add", f"{directory}/store")
+        run_store_command(ground, "add", directory)
         for number in range(40):
             send_file(fleet, str(number), "--wait")
         ground.stop()
@@ -180,7 +180,19 @@ def test_copy_avoids_the_volume_of_its_file(fleet):
     assert not file_ids & {path.name.partition(".")[0] for store in stores for path in list_copies(store)}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing writes into a tenant's directory twice")
+def test_copy_leaves_the_volume_of_its_file_once_another_has_a_store(fleet):
+    ground, stores = start_pair(fleet, "scene")
+    with tempfile.TemporaryDirectory(dir="/dev/shm") as directory:
+        run_store_command(ground, "add", directory)
+
+        def has_moved_copy():
+            run_sql(fleet, "UPDATE copies SET due_time = 0 WHERE due_time IS NOT NULL")
+            return list_copies(Path(directory)) and not any(map(list_copies, stores))
+
+        wait_until(has_moved_copy, interval_s=0.5)
+        ground.stop()
+
+
 def test_damaged_file_leaves_the_directory_of_its_tenant(fleet):
     _, stores = start_pair(fleet, "scene")
     [(_, original)] = list_locations(fleet, stores[1])
@@ -188,6 +200,8 @@ def test_damaged_file_leaves_the_directory_of_its_tenant(fleet):
     run_releases(fleet, stores[1], "verify", "--ca", "keys/ca.crt")
     wait_until(lambda: list_locations(fleet, stores[1]) != [("scene", original)])
     assert not original.exists() or original.read_bytes() == b"scene"
+    [quarantined] = fleet.directory.glob(f"*/.crossflow/damaged/{TENANT}/scene.*/*")
+    assert quarantined.read_bytes() == b"Scene"
 
 
 def test_lost_store_that_returns_is_not_used(fleet):

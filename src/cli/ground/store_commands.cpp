@@ -151,6 +151,9 @@ Result<std::size_t> report_losses(const StoreOptions& options, bool prints_files
                  "released again\n",
                  gap.get<std::string>());
     }
+    for (const Json& file : page.at("unlisted_files"))
+      fmt::print(stderr, "crossflow: warning: the catalog omits {}, which is in a store; give it to its tenant\n",
+                 file.get<std::string>());
     if (page.at("is_complete") == true) return count;
     return make_error(ErrorCode::Unavailable,
                       "the search for lost files has not ended; repeat 'crossflow store lost' later");

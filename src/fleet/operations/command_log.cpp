@@ -116,6 +116,7 @@ void CommandLog::accept_entry(std::uint64_t index, const std::string& text, LogU
     obsolete_indices_.reset();
   }
   update.entries.push_back(std::move(*entry));
+  update.indices.push_back(index);
 }
 
 Result<> CommandLog::remove_obsolete_entries(RecordStore& store) {

@@ -13,7 +13,8 @@ struct LogUpdate {
   bool is_complete = false;
   bool has_appended = false;  ///< False if the append must be repeated.
   std::vector<operations::LogEntry> entries;
-  std::vector<Error> errors;  ///< One for each entry that is skipped because of damage.
+  std::vector<std::uint64_t> indices;  ///< Of `entries`.
+  std::vector<Error> errors;           ///< One for each entry that is skipped because of damage.
 };
 
 /// One reader's position in the log. Calls block, and must not overlap.

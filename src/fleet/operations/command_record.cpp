@@ -24,6 +24,7 @@ CommandRecord CommandRecord::copy_status() const {
           .arrival_index = arrival_index,
           .uploaded_bytes = uploaded_bytes,
           .logged_rank = logged_rank,
+          .log_index = log_index,
           .stage = stage};
 }
 

@@ -35,6 +35,7 @@ struct CommandRecord {
   std::vector<std::uint64_t> blocking_ids;  ///< The copy commands for which check_deletion() has refused this one.
   bool has_requested_chunk = false;         ///< Not stored. A satellite does that only once its journal has the upload.
   OptionalTime arrival_time;                ///< Not stored. When this process first checked the expiry.
+  std::uint64_t log_index = 0;  ///< Not stored. The first entry of the log in which this process has read it.
   RolloutStage stage = RolloutStage::Held;  ///< Only for a command of a rollout.
 
   [[nodiscard]] bool is_held() const {

@@ -109,6 +109,7 @@ void CommandTable::merge_record(CommandRecord record) {
   const bool was_final = is_final(kept.state);
   record.arrival_index = is_new ? next_arrival_index_++ : kept.arrival_index;
   record.logged_rank = kept.logged_rank = std::max(kept.logged_rank, record.logged_rank);
+  record.log_index = kept.log_index = kept.log_index != 0 ? kept.log_index : record.log_index;
   record.ledger_state = kept.ledger_state = std::max(kept.ledger_state, record.ledger_state);
   const bool was_held = kept.is_held();
   record.stage = kept.stage = std::max(kept.stage, record.stage);
@@ -230,9 +231,10 @@ Result<> CommandTable::run_exchange(Exchange& exchange) const {
   }));
   const std::shared_ptr<const AuthorityChain> chain = environment_.credentials.get_authorities();
   bool has_refusal = false;
-  for (const operations::LogEntry& entry : exchange.update.entries) {
-    for (const operations::StoredCommand& stored : entry.commands()) {
+  for (std::size_t position = 0; position < exchange.update.entries.size(); ++position) {
+    for (const operations::StoredCommand& stored : exchange.update.entries[position].commands()) {
       Result<CommandRecord> record = decode_record(environment_.credentials, stored);
+      if (record) record->log_index = exchange.update.indices[position];
       has_refusal |= record && record->state != static_cast<CommandState>(stored.state());
       record ? exchange.records.push_back(std::move(*record)) : exchange.update.errors.push_back(record.error());
     }
@@ -257,6 +259,7 @@ void CommandTable::apply_exchange(Exchange& exchange) {
   if (exchange.update.is_complete) {
     for (auto& [id, record] : records_) {
       if (std::exchange(record.logged_rank, std::nullopt) && !is_final(record.state)) confirmed.push_back(record);
+      record.log_index = 0;
       unlogged_ids_.insert(id);
     }
     for (const auto& [name, target] : targets_) unlogged_targets_.insert(name);

@@ -184,6 +184,33 @@ Statement make_mirror_check() {
   return {"UPDATE sessions SET archive_time = 1 WHERE archive_time > 1 AND EXISTS (SELECT 1 FROM copy_counts)"};
 }
 
+Result<> record_unlisted_files(Database& database, const StoreTable& locations, const CatalogState& state) {
+  constexpr std::size_t kPageSize = 1000;
+  ASSIGN_OR_RETURN(const auto rows, database.read_rows({"SELECT DISTINCT store_id FROM journal_gaps"}));
+  for (const SqlRow& row : rows) {
+    if (!state.stores.at(row[0].get_unsigned()).is_in_service()) continue;
+    BlobStore& store = *locations[row[0].get_unsigned()].store;
+    ASSIGN_OR_RETURN(const auto tenants, store.list_tenants());
+    for (const std::string& tenant : tenants) {
+      if (!validate_tenant_name(tenant)) continue;
+      // A tenant can make its directory unreadable, which must not stop the recovery. The gap is reported anyway.
+      std::vector<std::string> file_ids = store.list_releases(tenant).value_or(std::vector<std::string>());
+      std::erase_if(file_ids, [](const std::string& id) { return !validate_file_id(id); });
+      while (!file_ids.empty()) {
+        Statements insertions;
+        for (; !file_ids.empty() && insertions.size() < kPageSize; file_ids.pop_back()) {
+          insertions.push_back(
+              {"INSERT INTO unlisted_files SELECT $1, $2, $3 WHERE NOT EXISTS (SELECT 1 FROM files"
+               " WHERE tenant = $1 AND file_id = $2 AND outcome <> 'lost') ON CONFLICT DO NOTHING",
+               {tenant, file_ids.back(), row[0]}});
+        }
+        RETURN_IF_ERROR(write_in_epoch(database, state.epoch, std::move(insertions)));
+      }
+    }
+  }
+  return {};
+}
+
 Result<LossReport> read_losses(Database& database, std::uint64_t file_number, std::size_t max_count) {
   ASSIGN_OR_RETURN(
       const StatementResults results,
@@ -200,7 +227,10 @@ Result<LossReport> read_losses(Database& database, std::uint64_t file_number, st
             " AND (stores.state = 'lost' OR session_id / $1 < adoption_epoch) LIMIT 1",
             {std::uint64_t{1} << kSessionSequenceBits}},
            // The copies of a restored or lost store's files have yet to be checked.
-           {"SELECT 1 FROM copies WHERE due_time = 0 AND state = 'degraded' LIMIT 1"}}));
+           {"SELECT 1 FROM copies WHERE due_time = 0 AND state = 'degraded' LIMIT 1"},
+           {"SELECT tenant || '/' || file_id FROM unlisted_files AS unlisted WHERE NOT EXISTS (SELECT 1 FROM files"
+            " WHERE tenant = unlisted.tenant AND file_id = unlisted.file_id AND outcome <> 'lost') ORDER BY 1 LIMIT "
+            "100000"}}));
   LossReport report{.is_complete = results[2].rows.empty() && results[3].rows.empty()};
   for (const SqlRow& row : results[0].rows) {
     report.files.push_back({row[0].get_unsigned(),
@@ -212,6 +242,7 @@ Result<LossReport> read_losses(Database& database, std::uint64_t file_number, st
   }
   for (const SqlRow& row : results[1].rows)
     report.journal_gaps.push_back(fmt::format("{}/{}/{}", row[0].get_text(), kStoreStateDirectory, row[1].get_text()));
+  for (const SqlRow& row : results[4].rows) report.unlisted_files.push_back(row[0].get_text());
   return report;
 }
 

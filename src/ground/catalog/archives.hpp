@@ -21,6 +21,9 @@ Statement make_archive_move(std::size_t source_index, std::size_t target_index);
 /// Returns a statement that makes update_archives() check each archive and its mirror, after a change of the stores.
 Statement make_mirror_check();
 
+/// Fills the table unlisted_files. It lists only the stores whose journal has a gap.
+Result<> record_unlisted_files(Database& database, const StoreTable& locations, const CatalogState& state);
+
 struct LossReport {
   struct File {
     std::uint64_t file_number = 0;
@@ -32,8 +35,9 @@ struct LossReport {
   };
 
   std::vector<File> files;
-  std::vector<std::string> journal_gaps;  ///< The paths of the entries whose files are unknown.
-  bool is_complete = true;                ///< False until update_archives() has covered each restored or lost store.
+  std::vector<std::string> journal_gaps;    ///< The paths of the entries whose files are unknown.
+  std::vector<std::string> unlisted_files;  ///< TENANT/FILE_ID of those among them that are still in their store.
+  bool is_complete = true;                  ///< False until update_archives() has covered each restored or lost store.
 };
 
 /// Lists up to `max_count` of the missing releases after `file_number` that no operator has resolved.

@@ -215,6 +215,7 @@ Result<> CatalogGuard::check_store(std::size_t store_index) {
   }
   set_store_fault(store_index, result);
   RETURN_IF_ERROR(result);
+  selector_.set_volume_id(store_index, locations_[store_index].store->read_volume_id());
   lock.lock();
   slot.latest_entry = latest_entry;
   end_unusable_session(**state, slot);
@@ -236,6 +237,7 @@ Result<> CatalogGuard::verify_store(const CatalogState& state, std::size_t store
                                                  slots_[store_index].latest_entry);
   if (!result && result.error().code == ErrorCode::Conflict) set_store_fault(store_index, result);
   RETURN_IF_ERROR(get_store_status(store_index));
+  if (result) selector_.set_volume_id(store_index, locations_[store_index].store->read_volume_id());
   return result;
 }
 
@@ -385,7 +387,11 @@ Result<std::vector<std::string>> CatalogGuard::adopt_stores(std::optional<std::s
 
 Result<std::size_t> CatalogGuard::add_store(const std::string& location) {
   RETURN_IF_ERROR(acquire_state());
-  return run_change([&](const KnownStores& known, WallTime now) { return recovery_.add_store(location, known, now); });
+  ASSIGN_OR_RETURN(const std::size_t index, run_change([&](const KnownStores& known, WallTime now) {
+                     return recovery_.add_store(location, known, now);
+                   }));
+  selector_.set_volume_id(index, locations_[index].store->read_volume_id());
+  return index;
 }
 
 Result<Retirement> CatalogGuard::retire_store(std::size_t store_index, bool is_lost) {

@@ -21,6 +21,10 @@ Result<CopyBatch> CopyBatch::stage(CatalogGuard& guard, StoreSelector& selector,
     if (const auto& release = request.proposal->record.release) byte_count += release->size;
   }
   Error error{ErrorCode::Io, "no other store works"};
+  if (StoreIndices indices = selector.add_stores_of_same_volumes(excluded); indices != excluded) {
+    excluded = std::move(indices);
+    error.message = "no store on another volume works";
+  }
   while (const std::optional<std::size_t> index = selector.choose_store(excluded)) {
     excluded.insert(*index);
     if (*index >= state.stores.size()) continue;

@@ -194,6 +194,18 @@ auto CopyRepair::probe_object(std::size_t store_index, const std::string& path, 
   return tl::make_unexpected(stored_size.error());
 }
 
+auto CopyRepair::probe_original(const DueFile& file) -> Result<Presence> {
+  const LedgerRecord& record = file.proposal.record;
+  ASSIGN_OR_RETURN(const Presence presence, probe_object(record.store_index, get_original_path(file), file));
+  BlobStore& store = get_store(record.store_index);
+  if (presence != Presence::Absent || store.is_remote() || !state_.stores[record.store_index].is_in_service())
+    return presence;
+  // A quarantined file must not count as taken, even if the catalog has no record of its damage.
+  ASSIGN_OR_RETURN(const bool is_quarantined,
+                   store.has_record(Attempt{file.key, record.attempt_id}.get_key(kDamageArea)));
+  return is_quarantined ? Presence::Damaged : Presence::Absent;
+}
+
 Result<> CopyRepair::inspect_file(DueFile& file) {
   const LedgerRecord& record = file.proposal.record;
   if (!file.copies.empty() && file.copies[0].state == "single") {
@@ -212,8 +224,11 @@ Result<> CopyRepair::inspect_file(DueFile& file) {
   file.is_taken = !record.release || (file.is_confirmed && file.is_in_missing_files) ||
                   std::ranges::count(file.copies, "removed", &Copy::state) > 0;
   if (file.is_taken) return {};
-  if (!file.row->lacks_original) {
-    ASSIGN_OR_RETURN(const Presence presence, probe_object(record.store_index, get_original_path(file), file));
+  if (file.row->lacks_original) {
+    file.has_damaged_original = file.needs_scrub && probe_original(file) == Presence::Damaged;
+  } else {
+    ASSIGN_OR_RETURN(const Presence presence, probe_original(file));
+    file.has_damaged_original = presence == Presence::Damaged;
     // A restored store can lack a file that nobody has taken. A proof in this copy of it also covers a later absence.
     const bool needs_proof = presence == Presence::Absent || copy_ids_[record.store_index] != file.copy_id ||
                              file.row->outcome != FileOutcome::Release;
@@ -247,7 +262,7 @@ Result<> CopyRepair::inspect_file(DueFile& file) {
 
 Result<> CopyRepair::verify_stores(const DueFile& file) {
   StoreIndices indices;
-  if (!file.copies.empty() && file.proposal.record.release && !file.row->lacks_original)
+  if (!file.copies.empty() && file.proposal.record.release && (!file.row->lacks_original || file.has_damaged_original))
     indices.insert(file.proposal.record.store_index);
   for (const std::vector<Copy>* copies : {&file.copies, &file.garbage}) {
     for (const Copy& copy : *copies) indices.insert(copy.store_index);
@@ -267,6 +282,10 @@ Result<> CopyRepair::verify_stores(const DueFile& file) {
 }
 
 Result<> CopyRepair::remove_objects(DueFile& file) {
+  // A failure must not delay the repair. The next scrub repeats the call.
+  if (const LedgerRecord& record = file.proposal.record;
+      file.has_damaged_original && std::ranges::count(file.copies, Presence::Intact, &Copy::presence) > 0)
+    std::ignore = get_store(record.store_index).quarantine_release({file.key, record.attempt_id});
   if (file.is_taken) {
     for (Copy& copy : file.copies) copy.state = "removed";
     std::ranges::move(std::exchange(file.copies, {}), std::back_inserter(file.garbage));
@@ -285,7 +304,8 @@ StoreIndices CopyRepair::list_holders(const DueFile& file) const {
   StoreIndices holders;
   if (file.has_original) holders.insert(file.proposal.record.store_index);
   for (const Copy& copy : file.copies) {
-    if (copy.presence == Presence::Intact && state_.stores[copy.store_index].use == StoreUse::Active)
+    if (copy.presence == Presence::Intact && state_.stores[copy.store_index].use == StoreUse::Active &&
+        !selector_.add_stores_of_same_volumes(holders).contains(copy.store_index))
       holders.insert(copy.store_index);
   }
   return holders;
@@ -340,12 +360,13 @@ void CopyRepair::update_rows(DueFile& file) const {
          make_late_release_insertion(file.key),
          make_archive_invalidation(file.key)});
   }
-  const bool is_complete = list_holders(file).size() >= kRequiredCopyCount;
+  const StoreIndices holders = list_holders(file);
+  const bool is_complete = holders.size() >= kRequiredCopyCount;
   StoreIndices kept_indices;
   if (file.has_original) kept_indices.insert(file.proposal.record.store_index);
   for (const Copy& copy : file.copies) {
     const bool is_intact = copy.presence == Presence::Intact;
-    const bool is_needed = is_intact && state_.stores[copy.store_index].use == StoreUse::Active &&
+    const bool is_needed = is_intact && holders.contains(copy.store_index) &&
                            kept_indices.size() < kRequiredCopyCount && kept_indices.insert(copy.store_index).second;
     if (is_complete) {
       if (file.needs_scrub || copy.state == "degraded")
@@ -401,7 +422,7 @@ Result<> CopyRepair::copy_files(std::span<DueFile* const> files) {
   // One damaged source fails the whole batch, so the second pass reads each source first.
   for (const bool verifies_content : {false, true}) {
     outcome = {};
-    if (selector_.list_candidates(holders).empty())
+    if (selector_.list_candidates(selector_.add_stores_of_same_volumes(holders)).empty())
       return make_error(ErrorCode::Unavailable, "no other store works and takes new files");
     std::vector<std::unique_ptr<File>> sources(files.size());
     std::vector<CopySource> requests;

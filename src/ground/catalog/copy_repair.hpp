@@ -49,6 +49,7 @@ class CopyRepair {
     std::optional<FileRow> row;
     Proposal proposal;
     SqlValue file_number;
+    bool has_damaged_original = false;
     bool is_confirmed = false;  ///< By a delivery or an operator.
     bool is_in_missing_files = false;
     bool needs_scrub = false;
@@ -64,6 +65,7 @@ class CopyRepair {
 
   Result<std::vector<DueFile>> acquire_due_files();
   /// Sets what the stores hold of `file`. An absence counts only after verify_store().
+  Result<Presence> probe_original(const DueFile& file);
   Result<> inspect_file(DueFile& file);
   Result<Presence> probe_object(std::size_t store_index, const std::string& path, const DueFile& file);
   /// Fails unless the store is the fleet's, and the same copy of it as before the inspections.

@@ -35,6 +35,9 @@ constexpr char kIsLarge[] =
     "(name LIKE 'commands/%' AND length(body) > 16384 OR name LIKE 'commands/uploads%' AND 16777216 <"
     " (SELECT SUM(length(body)) FROM documents WHERE name LIKE 'commands/uploads%' AND length(body) <= 16384))";
 
+constexpr char kLastCommandEntry[] =
+    "(SELECT COALESCE(MAX(name), '') FROM documents WHERE name > 'commands/log.1/' AND name < 'commands/log.10')";
+
 /// A row needs a backup while its column backup_stamp differs from `stamp`, as in the table's partial index.
 struct TableBackup {
   std::string_view name;
@@ -332,7 +335,8 @@ Result<bool> write_backup(const std::shared_ptr<Database>& shared_database, cons
                                    table.saved_columns, fmt::join(table.key_columns, ", "), table.source),
                        {kPageRowCount, (now - 1min).time_since_epoch() / 5min}});
   }
-  queries.push_back({"SELECT last_number, snapshot_number, snapshot_hash FROM backup_state"});
+  queries.push_back(
+      {fmt::format("SELECT last_number, snapshot_number, snapshot_hash, {} FROM backup_state", kLastCommandEntry)});
   ASSIGN_OR_RETURN(StatementResults results, database.run_read(queries));
   const SqlRow& backup_state = results.back().rows.at(0);
   const std::span<StatementResult> changes = std::span(results).subspan(SnapshotTableCount, std::size(kTables));
@@ -383,8 +387,10 @@ Result<bool> write_backup(const std::shared_ptr<Database>& shared_database, cons
     }
   }
   if (!has_snapshot) {
-    updates.push_back({"UPDATE backup_state SET snapshot_number = $1, snapshot_hash = $2 WHERE snapshot_number < $1",
-                       {number, hash}});
+    updates.push_back(
+        {"UPDATE backup_state SET snapshot_number = $1, snapshot_hash = $2, last_command_entry = $3"
+         " WHERE snapshot_number < $1",
+         {number, hash, backup_state[3]}});
   }
   const auto records = std::make_shared<const BackupRecords>(BackupRecords{
       number, !has_snapshot, snapshot, results[LargeNames].rows, has_changes ? encode_tables(changes) : ""});
@@ -440,6 +446,7 @@ Result<Statements> read_snapshot_statements(const StoredRecord& record) {
   for (StatementResults& document : documents) {
     for (SqlRow& row : document.front().rows) statements.push_back({kDocumentInsertion, std::move(row)});
   }
+  statements.push_back({fmt::format("UPDATE backup_state SET last_command_entry = {}", kLastCommandEntry)});
   for (SqlRow& row : tables[DeliveryTenants].rows) {
     // A delivery that had started passes the whole log again, and skips the releases that have a row.
     statements.push_back(
@@ -484,6 +491,16 @@ Result<> OperationsBackup::save_documents() {
     if (!has_more) return {};
   }
   return make_error(ErrorCode::Unavailable, "changes remain after {} backups", kMaxTryCount);
+}
+
+bool OperationsBackup::has_command_entry(std::uint64_t index) {
+  if (index <= saved_command_index_) return true;
+  const auto rows = database_->read_rows({"SELECT last_command_entry FROM backup_state"});
+  const std::string name = rows && !rows->empty() ? rows->front()[0].get_text() : "";
+  std::uint64_t saved_index = saved_command_index_;
+  std::from_chars(name.data() + (name.rfind('/') + 1), name.data() + name.size(), saved_index);
+  saved_command_index_ = saved_index;
+  return index <= saved_index;
 }
 
 Result<bool> OperationsBackup::call_store(const StoreRow& row, std::function<Result<bool>(BlobStore&)> call) {

@@ -3,6 +3,7 @@
 // a higher number than the catalog's last one holds transactions that the catalog has lost.
 #pragma once
 
+#include <atomic>
 #include <future>
 
 #include "ground/catalog/store_table.hpp"
@@ -24,6 +25,8 @@ class OperationsBackup {
   Result<bool> save_changes(WallTime now);
   /// After a success, a store has the commands and the policy that the recovered catalog had at the call.
   Result<> save_documents();
+  /// Returns whether any node has saved the command log up to the entry `index`. False if the catalog cannot tell.
+  bool has_command_entry(std::uint64_t index);
 
  private:
   struct Target {
@@ -35,6 +38,7 @@ class OperationsBackup {
   Result<bool> call_store(const StoreRow& row, std::function<Result<bool>(BlobStore&)> call);
 
   const std::shared_ptr<Database> database_;
+  std::atomic<std::uint64_t> saved_command_index_ = 0;
   std::mutex mutex_;                       // Held during a backup.
   std::map<std::string, Target> targets_;  // By location.
 };

@@ -4,6 +4,7 @@
 #include <tuple>
 #include <utility>
 
+#include "ground/catalog/archives.hpp"
 #include "ground/catalog/copy_rows.hpp"
 #include "ground/catalog/operations_backup.hpp"
 #include "ground/catalog/session_closer.hpp"
@@ -381,7 +382,10 @@ Result<> Recovery::finish_epoch(const CatalogState& state, BatchResults results)
   RETURN_IF_ERROR(run_step(
       [&](std::size_t index) { return close_earlier_sessions(database_, *locations_[index].store, state, index); }));
   RETURN_IF_ERROR(import_orphaned_copies(database_, locations_, state, results));
-  if (!state.is_complete) RETURN_IF_ERROR(restore_operations(database_, locations_, state));
+  if (!state.is_complete) {
+    RETURN_IF_ERROR(restore_operations(database_, locations_, state));
+    RETURN_IF_ERROR(record_unlisted_files(database_, locations_, state));
+  }
   return write_in_epoch(
       database_, state.epoch,
       {{fmt::format(

@@ -26,7 +26,8 @@ Result<Retirement> count_remaining_files(Database& database, BlobStore& store, c
     retirement.copy_count += tenant[2].get_unsigned();
   }
   for (const SqlRow& tenant : results[0].rows) {
-    ASSIGN_OR_RETURN(std::size_t count, store.count_releases(tenant[0].get_text()));
+    ASSIGN_OR_RETURN(std::size_t count,
+                     store.list_releases(tenant[0].get_text()).map([](const auto& ids) { return ids.size(); }));
     if (store.is_remote()) count -= std::min(count, copy_counts[tenant[0].get_text()]);  // They share one prefix.
     if (count > 0) retirement.release_counts[tenant[0].get_text()] = count;
   }

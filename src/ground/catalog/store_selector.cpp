@@ -46,6 +46,26 @@ void StoreSelector::set_usable(std::size_t store_index, bool is_usable) {
   get_store(store_index).is_usable = is_usable;
 }
 
+void StoreSelector::set_volume_id(std::size_t store_index, std::string volume_id) {
+  const std::lock_guard lock(mutex_);
+  if (!volume_id.empty()) get_store(store_index).volume_id = std::move(volume_id);
+}
+
+StoreIndices StoreSelector::add_stores_of_same_volumes(StoreIndices holders) {
+  const std::lock_guard lock(mutex_);
+  std::set<std::string> volume_ids;
+  for (const std::size_t index : holders) volume_ids.insert(get_store(index).volume_id);
+  StoreIndices indices = holders;
+  bool has_other_volume = false;
+  for (std::size_t index = 0; index < stores_.size(); ++index) {
+    const Store& store = stores_[index];
+    if (store.volume_id.empty()) continue;
+    if (volume_ids.contains(store.volume_id)) indices.insert(index);
+    has_other_volume |= store.is_active && !indices.contains(index);
+  }
+  return has_other_volume ? indices : holders;
+}
+
 void StoreSelector::record_error(std::size_t store_index) {
   const std::lock_guard lock(mutex_);
   get_store(store_index).penalty_end_time = read_clock_() + kErrorPenalty;

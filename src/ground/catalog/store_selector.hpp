@@ -29,6 +29,10 @@ class StoreSelector {
   void set_active_stores(std::size_t store_count, const StoreIndices& active_indices);
   /// A store is unusable while it fails its check.
   void set_usable(std::size_t store_index, bool is_usable);
+  /// `volume_id` is from BlobStore::read_volume_id().
+  void set_volume_id(std::size_t store_index, std::string volume_id);
+  /// Returns `holders` and the stores on their volumes, or only `holders` if no active store has another known volume.
+  [[nodiscard]] StoreIndices add_stores_of_same_volumes(StoreIndices holders);
   void record_error(std::size_t store_index);
   /// Replaces the stores that any node has reported as stalled. They count as the slowest for `duration`.
   void set_stalled_stores(const StoreIndices& indices, Duration duration);
@@ -60,6 +64,7 @@ class StoreSelector {
     TimePoint latency_end_time = TimePoint::min();
     Duration latency{};  ///< A moving average, for one small write.
     std::multiset<TimePoint> start_times;
+    std::string volume_id;
 
     /// True if no write has finished since the start of one that has run for seconds.
     [[nodiscard]] bool is_blocked(TimePoint now) const;

@@ -38,7 +38,7 @@ class UnopenedStore final : public BlobStore {
   Result<bool> remove_upload(const Attempt&, bool) override { return error_; }
   Result<std::unique_ptr<File>> open_release(const std::string&) override { return error_; }
   Result<> remove_release(const Attempt&) override { return error_; }
-  Result<std::size_t> count_releases(const std::string&) override { return error_; }
+  Result<std::vector<std::string>> list_releases(const std::string&) override { return error_; }
   // NOLINTEND(readability-named-parameter)
 
  private:

@@ -12,6 +12,7 @@ inline constexpr std::string_view kJournalArea = "journal";
 inline constexpr std::string_view kArchiveArea = "archives";
 /// Holds the second copies, and in a bucket also the releases.
 inline constexpr std::string_view kObjectArea = "objects";
+inline constexpr std::string_view kDamageArea = "damaged";
 inline constexpr std::string_view kExportedLogArea = "log";
 /// In a tenant's exported log in a retired store, the record with the location of the store that continues it.
 inline constexpr std::string_view kLogSuccessorName = "successor";
@@ -55,6 +56,8 @@ class BlobStore {
   virtual Result<> create_store() = 0;
   /// Returns a text that differs for each copy of the store that can be told from its original.
   virtual Result<std::string> read_copy_id() = 0;
+  /// Returns a text that is equal for the stores of one volume or bucket, or "" if that is unknown.
+  virtual std::string read_volume_id() { return ""; }
   /// Makes a restore that compares modification times, as rsync does, change the result of read_copy_id().
   virtual void refresh_copy_id() {}
 
@@ -133,8 +136,12 @@ class BlobStore {
   }
   /// Removes a released file, as its tenant may. Succeeds if it is gone.
   virtual Result<> remove_release(const Attempt& attempt) = 0;
-  /// Returns the number of files that `tenant` has yet to take.
-  virtual Result<std::size_t> count_releases(const std::string& tenant) = 0;
+  /// Durably moves a damaged release from its tenant's directory to the record `attempt.get_key(kDamageArea)`.
+  virtual Result<> quarantine_release(const Attempt& /*attempt*/) { return {}; }
+  /// Returns the IDs of the files that `tenant` has yet to take. A bucket also lists its second copies.
+  virtual Result<std::vector<std::string>> list_releases(const std::string& tenant) = 0;
+  /// Returns the names for which list_releases() can have a result, and possibly other names.
+  virtual Result<std::vector<std::string>> list_tenants() { return list_entries(std::string(kObjectArea)); }
 };
 
 // These perform no I/O on the store.

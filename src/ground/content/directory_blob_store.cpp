@@ -56,6 +56,11 @@ class DirectoryBlobStore final : public BlobStore {
 
   Result<std::string> read_copy_id() override { return is_posix_ ? read_inode_identity(get_path(kFormatKey)) : ""; }
 
+  std::string read_volume_id() override {
+    struct stat status{};
+    return is_posix_ && ::stat(get_path(kFormatKey).c_str(), &status) == 0 ? std::to_string(status.st_dev) : "";
+  }
+
   void refresh_copy_id() override {
     if (is_posix_) ::utimensat(AT_FDCWD, get_path(kFormatKey).c_str(), nullptr, 0);
   }
@@ -323,11 +328,21 @@ class DirectoryBlobStore final : public BlobStore {
     return remove_path(path);
   }
 
-  Result<std::size_t> count_releases(const std::string& tenant) override {
-    const auto names = file_system_.list_directory(get_tenant_path({tenant}));
-    if (!names && names.error().code == ErrorCode::NotFound) return 0;
-    return names.map([](const auto& found) { return found.size(); });
+  Result<> quarantine_release(const Attempt& attempt) override {
+    const std::string path = get_path(attempt.get_key(kDamageArea));
+    RETURN_IF_ERROR(prepare_area(kDamageArea, attempt.file.tenant));
+    RETURN_IF_ERROR(file_system_.rename_directory(get_published_path(attempt.file), path, /*leaves_tombstone=*/false));
+    RETURN_IF_ERROR(file_system_.sync_directory(get_parent_path(path)));
+    return file_system_.sync_directory(get_tenant_path(attempt.file));
   }
+
+  Result<std::vector<std::string>> list_releases(const std::string& tenant) override {
+    ASSIGN_OR_RETURN(const PathKind kind, file_system_.get_path_kind(get_tenant_path({tenant})));
+    return kind == PathKind::Directory ? file_system_.list_directory(get_tenant_path({tenant}))
+                                       : std::vector<std::string>();
+  }
+
+  Result<std::vector<std::string>> list_tenants() override { return file_system_.list_directory(root_); }
 
  private:
   [[nodiscard]] std::string get_path(std::string_view key) const {

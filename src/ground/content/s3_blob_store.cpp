@@ -31,6 +31,7 @@ class S3BlobStore final : public BlobStore {
   S3BlobStore(S3Settings settings, std::uint64_t seed) : client_(std::move(settings)), names_(seed) {}
 
   [[nodiscard]] std::string get_location() const override { return client_.get_settings().get_url(); }
+  std::string read_volume_id() override { return fmt::format("{}{}", kS3Scheme, client_.get_settings().bucket); }
   [[nodiscard]] bool is_remote() const override { return true; }
   [[nodiscard]] std::size_t get_max_caller_count() const override { return 16; }
 
@@ -220,8 +221,10 @@ class S3BlobStore final : public BlobStore {
 
   Result<> remove_release(const Attempt& attempt) override { return remove_record(attempt.get_key(kObjectArea)); }
 
-  Result<std::size_t> count_releases(const std::string& tenant) override {
-    return list_entries(fmt::format("{}/{}", kObjectArea, tenant)).map([](const auto& names) { return names.size(); });
+  Result<std::vector<std::string>> list_releases(const std::string& tenant) override {
+    ASSIGN_OR_RETURN(std::vector<std::string> names, list_entries(fmt::format("{}/{}", kObjectArea, tenant)));
+    for (std::string& name : names) name.resize(std::min(name.size(), name.rfind('.')));  // Omits the attempt's ID.
+    return names;
   }
 
  private:

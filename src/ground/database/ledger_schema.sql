@@ -140,6 +140,14 @@ CREATE TABLE IF NOT EXISTS journal_gaps (
   store_id BIGINT NOT NULL
 );
 
+-- The files that a recovery has found in a store with a journal gap, and not in the table `files`.
+CREATE TABLE IF NOT EXISTS unlisted_files (
+  tenant TEXT NOT NULL,
+  file_id TEXT NOT NULL,
+  store_id BIGINT NOT NULL,
+  PRIMARY KEY (tenant, file_id)
+);
+
 -- The release log. A row is inserted in the transaction in which its file gets the outcome 'release'.
 CREATE TABLE IF NOT EXISTS releases (
   tenant TEXT NOT NULL,                 -- Key columns come first, or integrity_check of SQLite 3.40 reports false NULLs.

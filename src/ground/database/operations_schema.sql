@@ -29,9 +29,10 @@ CREATE TABLE IF NOT EXISTS backup_state (
   last_number BIGINT NOT NULL,          -- This catalog has what the records up to this claim number hold.
   snapshot_number BIGINT NOT NULL,
   snapshot_hash TEXT NOT NULL,
+  last_command_entry TEXT NOT NULL,     -- The name of the command log's last entry in a store's snapshot.
   layout TEXT NOT NULL                  -- The stores that had left or been adopted when each backup_stamp was last reset.
 );
-INSERT INTO backup_state VALUES (1, 0, 0, '', '') ON CONFLICT DO NOTHING;
+INSERT INTO backup_state VALUES (1, 0, 0, '', '', '') ON CONFLICT DO NOTHING;
 
 CREATE TABLE IF NOT EXISTS delivery_tenants (
   tenant TEXT PRIMARY KEY,

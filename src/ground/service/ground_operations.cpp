@@ -86,8 +86,6 @@ struct GroundOperations::State {
   CommandQueue queue{environment, access_store, std::bind_front(cancel_in_ledger, std::ref(stores)), wall_clock};
   std::set<std::uint64_t> unrecorded_ids;  // The submitted commands that may lack a history event.
   bool is_recording_event = false;
-  std::mutex unsaved_mutex{};
-  std::set<std::uint64_t> unsaved_ids{};  // The submitted commands whose backup has failed. Needs `unsaved_mutex`.
 
   /// This machine may have the only catalog. A logged change is in force even if this fails.
   Result<> back_up_documents() {
@@ -103,10 +101,12 @@ struct GroundOperations::State {
 
   /// Clears `logged_rank` in those `records` that only the catalog has, so that a response shows them as unconfirmed.
   void mark_unsaved_commands(std::span<CommandRecord> records) {
-    const std::lock_guard lock(unsaved_mutex);
-    if (!unsaved_ids.empty() && backup.save_documents()) unsaved_ids.clear();
+    std::uint64_t unsaved_index = UINT64_MAX;  // Limits the reads of the catalog.
     for (CommandRecord& record : records) {
-      if (unsaved_ids.contains(record.command.id)) record.logged_rank.reset();
+      if (record.command.body.has_fetch_logs()) continue;
+      if (record.log_index < unsaved_index && backup.has_command_entry(record.log_index)) continue;
+      unsaved_index = std::min(unsaved_index, record.log_index);
+      record.logged_rank.reset();
     }
   }
 
@@ -338,10 +338,7 @@ struct GroundOperations::State {
       const std::uint64_t id = accepted.back().command.id;
       if (!accepted.back().is_confirmed() || !store_caller.run_call(make_history_call("command", id)))
         tasks.post_task([this, id](TimePoint /*now*/) { unrecorded_ids.insert(id); });
-      if (accepted.back().is_confirmed() && !back_up_documents()) {
-        const std::lock_guard lock(unsaved_mutex);
-        for (const CommandRecord& record : accepted) unsaved_ids.insert(record.command.id);
-      }
+      if (accepted.back().is_confirmed()) std::ignore = back_up_documents();
     }
     mark_unsaved_commands(accepted);
     return make_json_response(encode_commands(accepted));

@@ -124,6 +124,7 @@ Result<HttpResponse> list_losses(StoreSupervisor& supervisor, const HttpRequest&
   const Json answer{{"files", std::move(files)},
                     {"cursor", report.files.size() == kLossPageSize ? Json(report.files.back().file_number) : Json()},
                     {"journal_gaps", report.journal_gaps},
+                    {"unlisted_files", report.unlisted_files},
                     {"is_complete", report.is_complete}};
   return HttpResponse{.body = dump_json(answer) + '\n'};
 }
