@@ -14,6 +14,7 @@ Before [One ledger](one-ledger.md), the ledger consisted of files in the stores.
 - [Generation size, handoff size and MTU](handoff-size.md)
 - [Streams, segments and generations](stream-format.md)
 - [Link feedback and framing](link-feedback.md)
+- [The wire format](wire-format.md)
 - [Link security](link-security.md)
 - [Encryption from the satellite to the ground](end-to-end-encryption.md)
 - [Review of the keys and the stream cipher](key-review.md)
@@ -146,6 +147,7 @@ Before [One ledger](one-ledger.md), the ledger consisted of files in the stores.
 
 - [How the simulator advances time](simulator.md)
 - [The emulator and its checker](emulator.md)
+- [The inputs, scores and outputs in detail](testbed-details.md)
 - [The whole fleet on one machine](one-machine.md)
 - [Many machines](many-machines.md)
 - [Slow machines in the testbed, and the full-size procedure](slow-machines.md)

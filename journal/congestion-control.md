@@ -172,3 +172,10 @@ for random loss. With more than 10% loss in fades it takes at least 6 s, because
 - A station's links to all ground nodes share one limit, except one that loses eight times as much as another, or alone has loss. While they have over half of their bottleneck, a long queue
 that they all see for 100 ms is an overflow too, which leaves room for TCP.
 - A backhaul stops sending while its feedback lags by 100 ms in the receiver, or in a queue that the other backhauls lack. If that lasts, a window holds the lag near 50 ms.
+- The planned rate is an upper bound. A sender measures the real *link rate* from the arrival gaps of packets that it sent
+  together, which loss, jitter and low demand do not lower. Padded control packets measure it at the start of a session, and while an idle link is below its plan.
+- A sender keeps 3.5 poll intervals of data in a laser terminal's queue. On a host whose polls are late it keeps more, up to 40 ms or 4 MiB ([measurements](late-polls.md)).
+- Loss that significantly exceeds the bound is *overflow*. A fade counts as one observation.
+- A backhaul stops sending while its receiver lags by 100 ms.
+- A node advertises the lower of the two rates as the link's capacity, net of loss and framing. Laser links that share a
+  bottleneck divide it unevenly, and those that lose 20-30% in short fades use only 70-80% of their time in the first minute.

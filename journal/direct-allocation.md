@@ -141,3 +141,38 @@ These rules hold in 0.4.0. The manual has only their summary.
 slows the tenant without stopping it. An express burst is repaid from 15% of the share. A credit that all backlogged tenants have in common is void, because nobody could repay it.
 A narrow cut cannot repay a whole fleet's errors, so its flows have a **floor**: 0.9 of their share, times the part of the fleet's capacity that
 lies outside the cut. A credit of over 1 s also advances a tenant's deadlines by up to 1.5 s, so its data overtakes the queues.
+
+- All data goes to one destination, so minimum cuts give the Nash bargaining solution exactly. The cuts divide the satellites into groups, and
+  each group's flows fill its capacity in proportion to their weights. A minimum rate is split equally between a tenant's flows, or as equally as
+  still meets every tenant's total. A tenant's total is its **share**. Only that total matters for
+  fairness, so one minimum-cost flow chooses how the tenant uses it, separately for each domain that has its own terms:
+- The result is a **grant** for each flow and a **quota** for each link. No path length changes the order of files. An **early rate** is one more cheap arc, for a flow
+  that must not wait for shorter files. A flow is link-limited if its satellite's links need over 0.4 of the time in which its tenant finishes.
+- Downlinks that share a backhaul need not be in one round. Each satellite therefore tells its station the weight, minimum rate and demand behind its downlink,
+  and the station bargains between these **claims**. A downlink without a backlog is offered its proportional part, but takes only what it uses from the others.
+- A round's inputs are half a second old when it applies, and every new file waits that long. The **account loop** therefore compares what
+  each tenant has sent with its shares, and the next rounds repay the difference. Bytes count as demand until they are expected at a station.
+- Promise 4 also holds in a minute in which a tenant repays, so a debt is limited to 2 s of the share, and never stops the tenant.
+  A narrow cut cannot repay a whole fleet's errors, so its flows have a **floor** of up to 0.9 of their share. In any cut, the floor
+  rises with a tenant's recent **shortfall**, and is its whole share once it is 2 s behind.
+- A small file: Express: the fewest hops, ahead of other data: A burst of 1 s of the share, and 3 s of the downlinks for all satellites together. The **express loop** stops a tenant that sends over a fifth of its share that way.
+- A new large file: Up to 16 **start routes** in the capacity that the round left. Each batch has a label, which leads it past the nearest downlink to one of that label: The routes' rates, until a round can have granted the file.
+- Other data beyond the grants or quotas: The **spare routes** to the nearest downlinks with capacity: The spare rate, and a short queue at the neighbor.
+- Any file on a satellite without an allocation: The fewest hops, from a distance-vector protocol: The satellite's last known part of the route, the link's window, and a short queue at the neighbor.
+- Each coordinator floods an **announcement** every round. Nodes pass on only those of a domain's lowest live ID, which is the
+   whole election. The port on which an announcement arrives first is the route to its coordinator.
+- A satellite whose links, queue or demand have changed sends a **report** along two routes. A new link, a lost link and a
+   doubled backlog are reported at once. A capacity has changed when its estimate differs by 4%, or by 1% for 3 s.
+- The announcement carries the domain's **summary**: the changes in its links, queues and demand, with the domain's own terms
+   for each tenant. Only coordinators read it. One that has missed a summary asks for a complete one.
+- A coordinator solves the round when it has every summary or its time is up, and sends each member its allocation along two paths.
+   Coordinators compare digests of their inputs, and count a round whose inputs differed as incomplete.
+- The **timing loop** makes a round last `round_period_ms`, or longer if the summaries or the solver need it. Clocks need not agree.
+  Rounds stop 5 s after the last demand, and an idle fleet sends one announcement for each domain every 20 s.
+- When the solver needs three quarters of `round_period_ms`, as for thousands of satellites, its result is only a **plan**. Each coordinator then solves a **local round** every `round_period_ms`,
+  on its own members' newest state, within the plan's rates for its borders and tenants. A tenant without a backlog starts at once, until its starts exceed its share by 2 s. The accounts repay other differences.
+  This needs domains of up to 256 satellites that their own crosslinks connect. `fleet status` warns of a split one.
+- A coordinator runs version 0.3.0: All use its costs: hops can outweigh a file's size, only the oldest file has an early rate, and a shortfall gives no floor.
+- A new file or path takes 0.3 to 1 s to reach the rounds, which can cost a share.
+  Start routes hide that delay only where downlinks are idle ([measurements](immediate-start.md)).
+- `build/release/control_benchmarks` times a round. The [journal](direct-allocation.md) has the measurements behind this design.

@@ -84,6 +84,10 @@ These rules hold in 0.4.0. The manual has only their summary.
 **Naming the missing rows.** Unless the return direction is over 500 times
 slower, or less with small symbols, it also names the missing rows once. The sender then frees the others, and mixes only those.
 
+- A *handoff* moves some symbols of one generation to a neighbor. The sender sends them unchanged, and then replaces the lost
+  ones with mixtures. Any mixture replaces any lost symbol, so feedback needs only a rank. If the return direction is fast enough, it also names the missing rows, and the sender frees the others. A link with spare capacity also sends
+  mixtures before any feedback, which saves a round trip. A busy link or processor does that only for express data, and a backhaul never does.
+
 ## What remains
 
 - The low rate at 25% loss in fades is [a transient of congestion control](packet-lanes.md#the-link-that-carried-26-of-69-mbits).

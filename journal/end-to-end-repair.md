@@ -140,3 +140,10 @@ These rules hold in 0.4.0. The manual has only their summary.
 
 **An idle tenant.** A tenant with nothing left to send
 waits only until a symbol that was due 5 s later has arrived.
+
+- While a receipt is missing, the source sends queries (`status_format.proto`).
+  A report of progress is unsigned and decides only what the source sends.
+- Links repair their own loss, so a missing symbol is usually just in a queue. The source therefore sends a repair only when a report still
+  shows the deficit after a timeout, which follows the recent delays, from 0.8 to 30 s. Silence never causes a repair.
+- After a restart, or when stations have replaced a failed ground node, the source asks which segments are stored and sends only the others.
+  A ground node drops incomplete segments after two hours without a query.

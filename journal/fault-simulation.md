@@ -95,3 +95,12 @@ two bit flips hit the small pack that holds both copies of the file's descriptio
 `fleet send-unidentified`, but no longer knows its tenant or ID. The spool's code has not changed since the seed last passed; the simulated disk's random draws have.
 
 The checker was not changed, so the seed still fails. Surviving it needs a description that can be corrected, for example by combining the two damaged copies.
+
+## Behavior in detail
+
+- `crossflow simulate-faults --count 10000` simulates one small fleet for each seed, with overlapping faults of links, processes, clocks and disks. It
+  prints a command that reproduces each failure. Besides promises 1, 2, 3 and 5, it checks that every client has a final answer 120 s after the last fault, and that
+  no fault raises a false alarm. It also tests evictions, expiries, listings, tenant delivery and commands, with restores of the catalog, and two copies while stores are added, retired and destroyed.
+- Half of the seeds add *operator mistakes*, such as a wrong volume or a restored backup. The simulated operator
+  recovers only after a node reports the mistake, and a mistake excuses only what it destroyed.
+- `benchmarks/recovery/measure_recovery.py`: Kills one busy node, and prints when goodput has recovered.

@@ -43,3 +43,9 @@ one-definition rule; the first unoptimized build crashed at every shutdown. `tes
 The first idea was to store what the released commit writes as fixtures. That cannot test the watch index, whose entries hold inodes
 and change times. CI therefore builds the released commit, which costs 18 core-minutes without a compiler cache, and kills it with
 transfers in progress. Deleting the watch index between the two versions makes that test fail.
+
+## Behavior in detail
+
+- In `testbed`, `emulator` and `simulator` run a `scenario` over a common `link_model`, `run_record` checks and scores the run, and `report` draws it.
+  `fault_trials` and `fleet_trials` are the random tests, and `baselines` holds the routing and coding modes that only measurements use. The testbed injects
+  those through `node/common/baselines`, the emulated network as a `NetworkDriver`, and files without bytes as a `PayloadHandler`.

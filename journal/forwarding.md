@@ -55,3 +55,14 @@ idle. The split now follows recent traffic. `huge_files`, seed 2, as efficiency 
 | Scale 0.02 | 0.927 / 0.864 | 0.944 / 0.883 |
 | Scale 0.02, 20 ms polls | 0.774 / 0.697 | 0.930 / 0.860 |
 | Scale 0.1, 62 s | 0.873 / 0.813 | 0.923 / 0.873 |
+
+## Behavior in detail
+
+- **Admission.** A source paces each flow at its grant, so a backlog waits in the spool. It sends more only where capacity would be idle.
+- **Order.** Express batches go first. The others are ordered by the time at which their file should have left its source, so the end of one
+  file overtakes the middle of another. A new file and a tenant with a credit get earlier times.
+- **Memory.** A node divides `relay_buffer_bytes` into credit for its links, by their rates and delays. Some credit is only for express
+  data, so a neighbor's full queue cannot block a small file. A ground node gives four times as much credit, or up to that much for each station.
+- A station assigns each batch to a ground node by rendezvous hashing, so that all stations choose alike. It also compares their delays and write latencies, and
+  gives the sources a weight for each. A source rehashes the address of a new stream until a weight accepts it, so a slow node gets little data.
+- Ground nodes pass a batch on once to its owner, if its station lacks a link to that node or the link is slow. A station bypasses a node whose data waits for seconds. Satellites use a station that reaches no store only as a last resort.

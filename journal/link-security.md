@@ -61,3 +61,10 @@ rejected every data packet. Discovery and handshake packets now end with the sen
 because the peer behind a port can change before the handshake. The field is not authenticated: a forged value can cause
 a log line, but cannot end a session. A message after the handshake would be authentic, but the link would come up and
 go down again at each discovery. Symbol sizes are compared, because MTU 1500 and 1520 already worked together.
+
+## Behavior in detail
+
+- A port without a session sends discovery packets. Their receiver starts a mutually authenticated handshake. Unauthenticated
+  packets cannot end a session: only a completed handshake replaces it, and only while its feedback is overdue.
+- A path that delivers only short packets is an *MTU black hole*. Its link raises a fault, and carries no data until a probe of
+  full size arrives. A station meanwhile uses its other ground nodes. Nodes with different symbol sizes log `mtu_mismatch` and get no session.

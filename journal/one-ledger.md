@@ -115,6 +115,38 @@ At b9bfae02, 29,991 of 30,000 seeds from 8000001 passed. No failure lost or repe
 | **A cursor skipped releases** if a newer backup replaced an older one whose import had numbered them differently. The epoch's nonce does not help, because the adoption copies it | `CursorSkipsNoReleaseIfANewerBackupReplacesAnOlderOne` | An epoch record has its catalog's `loss_epoch`. If that follows the adopted catalog's epoch, cursors start again. Restarting them after every adoption would repeat the whole log after an ordinary restore |
 | **A rebuild from a bucket failed** with 4,200 unsaved entitlements or waiting uploads of 16 KiB each, whose record exceeded 64 MiB | `test_bucket_keeps_small_rows_whose_total_exceeds_the_limit_of_one_response` | A record takes about 8 MiB of each table. Above 16 MiB in total, small uploads get records of their own. With 16 threads for those, the test took 29 s instead of 102 s, in one run each on a busy machine |
 
+## Behavior in detail
+
+- A store is a directory or an S3 location. One row of the catalog decides a file ID, and each store keeps a
+  *journal* that can restore the rows. A *session* is one node's chain of exclusively created journal entries in one store. A batch of files takes these steps together:
+- 1: *Claim* each file ID in the catalog, which revokes earlier claims: The claims' numbers order all *proposals*, so a dead node blocks nobody.
+- 2: Store and verify the content, and journal the proposal: The journal has it before anyone can see it.
+- 3: In a directory, *pin* the claim, and rename the content to `TENANT/FILE_ID`: No later claim revokes a pinned one. The rename happens once, and leaves a tombstone.
+- 4: Insert the row and list the release, unless the claim is revoked. Then sign the receipt: A receipt implies a durable and listed release.
+- 5: Journal the outcome, and then remove the tombstone or the losing content: A rebuild needs no other evidence.
+- Any node may *close* a session: it fences it in the catalog, seals it by creating its next entry, and lets each proposal without a later claim win.
+  Each start of the database begins an *epoch*, which the stores record and which closes all sessions, so a former primary can release nothing more.
+  A database that was restored or promoted may lack claims, so it first reads every store's journal. One that was only restarted skips the stores that fail.
+- A session ends after an hour, and then gets an *archive* of its rows, which is checked every 30 days. A rebuild needs either the archive or the entries.
+- `journal/`, `archives/`, `epochs/`, `format`, `catalog`: What prevents a second release. It is never pruned.
+- `backups/`: The catalog's commands, policy and deliveries.
+- `publishing/`: In a directory, files on their way to a tenant, and tombstones. Do not delete them.
+- `objects/`: Second copies, and on S3 the staged and released files.
+- `staging/`, `temporary/`: Uploads. If they are deleted, sources send their files again.
+- `log/`: The listings that tenants read.
+- A file of several segments is an *upload*, which any number of nodes fill. It is removed once its source has been silent for `lease_hours`.
+- The ground also computes the file's SHA-256 that it signs, although no node may see all segments. Each stream's header gives the hash's state
+  before its segment, and the receiving node records the state after it. The commit follows these steps from the initial state, and reads
+  any segment whose step does not fit, so it never trusts the header.
+- A file that changes before its rename is read again. `crossflow releases verify` finds later decay.
+- A node recognizes a copy by the inode or the `Last-Modified` of `format`. There it repeats a receipt only for a file that is intact, or that `releases deliver` has removed.
+  It does not recognize a restore that keeps both that record and the whole journal, such as `rsync --inplace`.
+- Prefer timestamps in nanoseconds. With seconds, as on ext4 with inodes of 128 bytes, a large file can wait a second before its read-back.
+- A directory store allocates all of a file's blocks when its first segment arrives, so a file that has started can always finish.
+  Files leave up to 16 MiB and 16,384 inodes free for the store's records. A file that does not fit waits on its satellite.
+- Each store has a random *identity*, and a session's last entry behind a receipt is its *head*. Every node remembers both, and one intact node is enough. No session
+  continues after a restart, so new releases cannot hide a loss. A node without that memory also refuses the catalog of a fleet with another CA.
+
 ## What remains
 
 1. The ground could tell a satellite at once that it has lost a command. No trial adds or retires a store.

@@ -121,3 +121,20 @@ Searches for more to remove found little:
 
 At that yield, 0.4%, the rest of the source holds about 250 more. Only dropping features would close the gap, such as the plan importer (1,000 lines),
 the baselines (570), the report (1,850) or the operations page (1,350).
+
+## Behavior in detail
+
+- Routing and replication have three protocols each, which released nodes speak. Each shared mechanism is in one place:
+- Reliable messages over one link: `mesh/link/message_channel`.
+- Routing of telemetry, commands, uploads and node announcements: `fleet/channel/operations_router`.
+- Routing of queries and receipts, which go to one ground node: `mesh/forwarding/routed_message`.
+- Routing of the tenants' usage, within a round's messages: `mesh/control/usage_exchange`.
+- Replication to every node: `fleet/agent/fleet_agent` drives `fleet/documents/policy_exchange`, `fleet/documents/plan_exchange`, `fleet/agent/store_checkpoint_replica` and `fleet/agent/stream_key_replica`.
+- Fetching an upload: `fleet/commands/upload_receiver`; a relay's `fleet/commands/chunk_cache` answers all but the first request for a chunk.
+- A store's health: `transfer/ground/store_monitor`.
+- A store's identity: `ground/catalog/recovery`, which `node/ground/store_supervisor` runs.
+- A spool volume's identity: `satellite/spool/spool_identity`, whose ID `daemon/process/state_binding` remembers.
+- Replacing a file atomically: `base/file_system/atomic_file_writer`.
+- Retry schedules: `base/core/backoff`.
+- Blocking work: `base/core/executor`.
+- Tests of one layer in virtual time: `testbed/virtual_fleet/virtual_time_driver`.

@@ -106,6 +106,12 @@ The prototype's 0.57 s/GB is the limit on UDP sockets, of which the kernel takes
 At 25% loss in fades of 5 ms, a simulated link of 96 Mbit/s delivers 0.5 to 0.8, then 0.11 to 0.16 of its capacity for 10 s, and all of it from the 20th second, on three seeds. The mean of the first 20 s is the 26 Mbit/s.
 The congestion controller takes over 10% loss in fades for an overflow, until 6 s at a low rate have not reduced it. That is [its design](../docs/link-protocol.md), so I left it.
 
+## Behavior in detail
+
+- Only the node's thread changes protocol state. While the node needs over 90% of a core, up to `packet_threads` *lanes* receive, authenticate, mix and send
+  beside it. They keep the order of the packets, because a link would report reordering as loss. For that, a busy node opens further sockets on its own address.
+  Work that can block runs on up to `worker_threads` further threads.
+
 ## What remains
 
 [Lanes that run between the steps](independent-lanes.md) continues this work, and replaces `relay_rate` with `relay_rate.py`.

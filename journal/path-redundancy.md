@@ -116,3 +116,11 @@ downlinks. A route's rate now includes the station's limit, which took that flee
 Counting redundant bytes as the tenant's express bytes keeps them from costing other tenants anything. It was built and removed, because it broke promise 4
 on `simulate-fleets` seeds 62 and 95, with 0.779 and 0.796, and both pass without it. A fifth of a share may be express data, and up to half
 of that is then redundancy which the tenant did not ask for. Shared by all, the same bytes cost each tenant 0.2% on `nominal`.
+
+## Behavior in detail
+
+- A fade or a dead relay takes a link's mixtures together with its data. A source therefore spreads a small file over up to
+  `path_count` paths that share no relay, so that any one can fail. Two paths add 100% to its symbols, three 52%, and four 36%.
+  A file gets no redundancy once it has waited for 0.3 s, or for 1 s if it is urgent.
+- Redundancy may use 1% of a route's rate, and a further 8% for urgent files. Any relay may drop it. Large files rely on repair
+  from their source instead.

@@ -81,3 +81,12 @@ The median efficiency is 0.934, the tenth percentile 0.63 and the first 0.21. No
   fleets take 6,555 CPU seconds.
 - **That independent simulations scale with the cores.** 32 threads used 6 cores, because SQLite's memory statistics take
   one mutex for every allocation. Without them, 20 threads used 19.
+
+## Behavior in detail
+
+- `crossflow simulate-fleets --count 1000` generates a fleet and workload from each seed, and simulates it without payload.
+  Fleets have 2 to 600 satellites, up to 40 domains, 300 tenants, 25% loss and 140 ms a link, with hidden bottlenecks and
+  partitions. Most values are log-uniform. Slow fleets poll every 10 ms, which lowers their shares; `--poll-interval-ms 1` gives a real node's default.
+- The product must keep all five promises, and reach an efficiency of 0.90 if the demand fills the links. So that a failure is
+  the product's fault, a fleet is redrawn unless the ideal protocol reaches a share ratio of 0.87 and, where efficiency
+  counts, 0.94. [The journal](random-fleets.md#the-limits-of-a-random-fleet) derives the fleets' limits, and lists the paired runs that small fleets compare.

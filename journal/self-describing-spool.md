@@ -110,3 +110,37 @@ These rules hold in 0.4.0. The manual has only their summary.
 
 **A spool of 0.1.0.** The first start converts a spool of version 0.1.0, and a crash only repeats that. If space is short, the node refuses new files until it has finished.
 Meanwhile it sends files from the old format, so it needs no free block to drain.
+
+
+```
+.CONFIGURATION.binding   beside the configuration: the spool's ID, directory and mount point
+.CONFIGURATION.binding.start   the boot and uptime of the node's last start, which expires older adoption requests
+STATE_DIRECTORY/
+  spool.id               the ID of the spool that this node uses
+  open-uploads/          the large files that are being accepted, so that a restart can abort them on the ground
+  spool/
+    format-2.id-ID       the format, and the spool's own ID
+    index                a log of records, which a start can rebuild
+    outcome-*            empty; records a receipt while the index lacks space
+    content/
+      NUMBER             a large file, byte for byte; NUMBER.partial until it is accepted
+      NUMBER.pack        its entry
+      OTHER.pack         the entries of many small files
+
+an entry:  | status | status | description | description | content of a small file |
+```
+
+- The description holds the tenant, the file ID and the manifest, and the status holds what a user can change. Both are stored twice
+  with checksums. So `content/` alone is enough to deliver every file.
+- An entry is synced before its *commit marker*, and that before the index. So a bad entry before a marker is damage, and one after the last marker is an interrupted write.
+  A receipt is synced before the content is deleted. [The journal](self-describing-spool.md#behavior-in-detail) has each operation's order of writes.
+- The node renames a moved file into the spool if the file has one name, is on the same mount, and belongs to the node's user.
+  A node that runs as root also takes over another user's file if no copy fits.
+  Otherwise it makes a reflink or a copy. It never keeps a hard link or a path, because the file could change through either.
+- The first start converts a spool of version 0.1.0. If space is short, the node refuses new files until the old ones have drained.
+- Memory for records and uploads: A third of the machine's, the cgroup's or the process's limit, so that the node can always start again.
+- The volume: 16 MiB stay free, unless the original leaves the same volume. *Reserve files* free blocks and inodes for writes that must succeed on a full volume.
+- A tenant may take 90% of the open transfers and the memory that the others leave, and of `spool_bytes` and the volume if it has no quota. So some room always remains
+  for another tenant. While a refused file is being retried, its tenant's files of lower priority are refused too, unless the tenant has
+  nothing else to send.
+- Both descriptions, or both statuses, are lost with the index: A fault names the content, or the transfer is `paused`.

@@ -148,6 +148,19 @@ These rules hold in 0.4.0. The manual has only their summary.
 | The space is nearly full | Sources hold that store's files of the tenants with the longest queues. A 0.3.0 satellite may send some segments twice |
 | Over 256 MiB stay in memory, because the scratch disk or all stores are too slow | The node withholds credit, and its stations offer less capacity. With one store, this is the default |
 
+- A new file goes to a store without recent errors or high latency, and a large one to that with the fewest bytes still to come.
+  When calls fail or stop finishing, the node writes a *probe* record. 30 s without a successful write is a fault.
+- One of several has failed: New files avoid it, and uploads start again in another. Only a repeated receipt, and a file whose rename was in progress, wait.
+- A working store refuses one file, as for a quota: That file is retried at intervals of 2 s to 15 minutes.
+- A ground node hears no neighbor: It signs no release, because it may have been revoked.
+- Only one ground node cannot use a store: After 15 s, its stations prefer the other ground nodes.
+- A tenant's directory is unusable, or `TENANT/FILE_ID` has other content: Those files wait, and the node logs the cause.
+- A ground node has a queue and jobs for each store, so a slow store delays no other. Small files have their own jobs. Large writes have a window
+  that keeps their latency below about 1 s, so all nodes together leave room for small files. Tenants share a node's jobs by weight, and each tenant's urgent and then shorter files go first.
+- Waiting segments beyond 128 MiB move to scratch space, up to `store_queue_bytes`. New files avoid a store that is four times slower than another for all nodes together, and files that
+  would finish sooner elsewhere [move](store-choice.md). When the scratch space is nearly full, sources hold that store's files. Only with over 256 MiB in memory does the node withhold credit
+  ([details](slow-stores.md#behavior-in-detail)).
+
 ## What remains
 
 1. Confirm the higher target and the moves at full size, and export each store's write latency and window as metrics, which the diagnosis above lacked. A small file takes a median of 0.3 to 0.4 s from its last byte to its receipt there.

@@ -73,3 +73,11 @@ These rules hold in 0.4.0. The manual has only their summary.
 
 **Conflicts.** The receipt of a conflict with a published file also has a hash of that file's name, size, SHA-256 and metadata. A source whose file differs only
 in its segment size takes that as the release.
+
+- A file is cut into at most 10,000 segments. Its manifest names no satellite and no time, so equal submissions have equal *manifest
+  hashes*. The ground keys its state by tenant, file ID and manifest hash, so two files with one ID never mix.
+- Each segment travels as one *stream* (`stream_format.proto`), whose ID is a hash of its header, so a restarted source resumes. If the ground rejects a
+  segment, the source checks its own copy and sends it under a new ID, so old and new data never mix.
+- A large file starts to leave while it is still being accepted, under a random *upload ID* in place of the manifest hash. Nothing can be
+  released early, because the manifest leaves only after the acceptance. If the upload fails or a restart interrupts it, the source asks the ground to
+  discard its segments.
