@@ -15,7 +15,8 @@ paths:
         Each further query parameter named metadata.KEY sets one metadata value. With Content-Length and
         "Expect: 100-continue", a refusal arrives before the body is sent. The body is the whole file, so Content-Range,
         a compression header, multipart/form-data, a wrong Content-MD5 or invalid product metadata gives status 400.
-        A file ID whose transfer is
+        A chunked body may pause for any time, and any other for 10 minutes plus one second for each MiB of its length.
+        Status 500 means that the disk failed, and no retry helps after a 4xx status. A file ID whose transfer is
         cancelling, cancelled, evicted, expired or conflict gives status 409.
         After status 503 the spool may hold the file, so repeat it
         with the same file_id.
@@ -48,7 +49,13 @@ paths:
           schema: { type: string, examples: [48h, "2027-03-01T12:00:00Z"] }
         - name: descriptor
           in: query
-          description: The contents are those of an attached file descriptor, and a body of one byte confirms them.
+          description: >
+            Avoids the copy through the socket. Send the header with "Content-Length: 1" and "Expect: 100-continue", and
+            attach a readable descriptor of a regular file as SCM_RIGHTS. The node reads the whole file, moves the
+            descriptor's offset to show its progress, and answers "100 Continue". If the file is unchanged, send one
+            byte. Otherwise close the connection, and nothing is accepted. With `move`, the node may rename the file
+            from its present path into the spool, so confirm only while your path still leads to it, and remove it
+            if it is still there. After status 400, as for a file on FUSE, send the contents as a body.
           schema: { enum: [copy, move] }
       requestBody:
         content:
@@ -747,25 +754,33 @@ components:
       enum: [queued, sending, awaiting_receipt, paused, cancelling, acknowledged, cancelled, conflict, failed,
              evicted, expired]
     Release:
-      description: A manifest, as docs/receiving.md describes it.
+      description: A manifest. The receipt signs the fields from format_version to release_time.
       type: object
       properties:
         format_version: { type: integer }
         state: { const: released }
         tenant: { type: string }
         file_id: { type: string }
-        manifest_hash: { type: string }
+        manifest_hash: { type: string, description: The hash that the satellite's acknowledgement names. }
         name: { type: string }
         size: { type: integer }
-        sha256: { type: string }
-        metadata: { type: object, additionalProperties: { type: string } }
+        sha256: { type: string, description: As sha256sum prints it. }
+        metadata:
+          description: >
+            The sender's keys and values. crossflow.replaces is the ID of a lost file that this one delivers again, or
+            of the product's member that `fleet resend` has copied.
+          type: object
+          additionalProperties: { type: string }
         satellite: { type: string }
-        accept_time: { type: string, format: date-time }
-        release_time: { type: string, format: date-time }
+        accept_time: { type: string, format: date-time, description: By the satellite's clock. }
+        release_time: { type: string, format: date-time, description: By the ground node's clock. }
         deadline: { type: string, format: date-time, description: Not covered by the receipt. }
-        receipt: { type: object, properties: { signature: { type: string }, certificate: { type: string } } }
+        receipt:
+          description: The ground node's signature and certificate, in hexadecimal.
+          type: object
+          properties: { signature: { type: string }, certificate: { type: string } }
         attempt: { type: string }
-        path: { type: string }
+        path: { type: string, description: Relative to the store. }
         location: { type: string }
         loss: { enum: [unresolved, lost, missing] }
         store_retired: { type: boolean }

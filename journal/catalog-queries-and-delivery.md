@@ -94,3 +94,51 @@ Three faults appeared only in the existing system tests. A grant missed the area
 that commands need no journal, but a restore then undid a withdrawal, and the command ran. Each command and withdrawal now cancels a derived file ID, which the journal replays.
 
 The single PUT and the tenant's need for a socket were [later undone](delivery-promises.md). [The ground's rates](ground-rates.md#what-remains) lists what remains.
+
+## Behavior in detail
+
+- The commands on this page take `--store` (a directory or an S3 location), `--tenant`, and `--json` for one object a line.
+  The store names the catalog, which knows the other stores; repeat `--store` for a directory that this machine mounts elsewhere.
+  With `--follow`, they continue in a catalog that has moved.
+  They warn when a file system call hangs for 10 s. Without `--follow` they exit with 4 after a minute, or after 30 minutes if the call is a sync.
+- A new store is private. Run `crossflow tenant grant imaging alice --store /srv/deliveries` as root, with every store. The user `alice` can then read,
+  move and remove the files of `imaging`, and no others. The volume needs POSIX ACLs. A repetition revokes the ID that the
+  tenant's group had on another host. For S3, the command prints an IAM policy.
+  Run it with the store's `AWS_REGION` and `CROSSFLOW_S3_KMS_KEY_ID`, which select the partition and add `kms:Decrypt`.
+- `--store`: A copy of the tenant's log in the first store. It lags by a second, or by several on a busy store, and shows no cancellation. Filters and old file IDs need a scan: Only grants.
+- `--socket`: A ground node on this machine, through `/v1/releases` and `/v1/usage`: Keeps `api.socket` outside the node's state directory.
+- `--url URL --token-file FILE`: The same routes, on another machine: Writes `openssl rand -hex 32` to `DIR/TENANT.token`, and runs `crossflow releases serve --store STORE --tokens DIR` behind a TLS proxy, with that proxy's `--host-name`.
+- The ID is a product's or a file's. A tenant needs `--socket` or `--url`, whose address also serves this as a page. The estimate assumes that the tenant keeps its share, and that no new file goes first
+  (its error). A satellite that has been silent for a minute gives none.
+- `--cursor FILE` continues after the previous run with that file. The catalog lists each release once, before its satellite gets the receipt, and a release
+  repeats only after a restore. With a cursor, `--since` only sets the start, and a start in the future lists nothing until then, also in later runs.
+  A restore of both the catalog and the stores can need a new cursor, and the command then says so.
+- `crossflow releases fetch --ca ca.crt --output DIR` verifies files and copies them to `DIR/TENANT/FILE_ID/NAME`. With `--tree` it writes
+  `DIR/TENANT/NAME`, and replaces no different file.
+- With two copies, a damaged file or one of a lost store is not published again, since you may have taken it. Its `location` becomes its copy,
+  below `.crossflow/objects/`. Run `fetch`, with the first remaining store, to get it. Deliveries need no step.
+- Each copy is staged, verified, recorded and then published, so the tenant sees only complete files, each once, unless the catalog is restored. A large file, a retry or a failed store delays
+  no other file. The first run starts at the first release or at `--since`, and later runs continue. Without `--follow`, the command tries everything once, and exits with 1 if a file remains.
+  SIGTERM, SIGINT and SIGHUP stop it once the catalog has recorded the running publications, or after a minute.
+- A directory: It must exist, on a volume with hard links or `RENAME_NOREPLACE`. The tenant may replace it while the command runs. No symbolic link below it is followed. The umask decides the group's access, the directory's owner gets the same through an ACL, and others get none. `setfacl -d -m u:USER:rwx DIR` admits another user, or lets a tenant remove subdirectories. A tenant's scan must skip `.partial-*`, where copies are staged. What root creates belongs to the owner of a directory store. If a staged copy has another owner, as after `chown -R`, deliver its file by name as root.
+- A bucket: With `--profile`, the operator's `AWS_*` settings do not apply. It needs `s3:PutObject`, `GetObject`, `ListBucket`, `ListMultipartUploadParts` and `AbortMultipartUpload`. If the server ignores `If-None-Match`, nothing else may write to the prefix. A crash can leave empty multipart uploads; let a lifecycle rule abort those after a week.
+- `--remove-after AGE` removes a file from the operator's store once it is copied and its release is that old. Without it, files stay. So does a
+  file that was only announced, by a run without `--to`.
+- The catalog remembers the mount point of a directory's volume, so mount it before the first run. While nothing is mounted there, files wait. Run the command once with
+  `--forget-mounts` if the directory has left its volume for good.
+- A file arrives as `NAME`. If that is taken, too long, refused by the server or the volume, below a read-only directory or a delete marker, or on another volume or directory quota, it arrives as `by-id/FILE_ID/NAME`, or
+  else as `FILE_ID.MANIFEST_HASH`.
+- `crossflow send --product ID DIRECTORY` marks its files as one *product*, which arrives below `ID/`. A client of the API sets the
+  metadata `crossflow.product`, which follows the rules of a file ID, and a positive `crossflow.product_file_count`; anything else is refused. A file and its replacement count as one. So do the replacement of an undelivered file and a member of the same name, so give members different names. A product's `location` is `ID/`.
+  It is absent if a member has a fallback name; use the `location` of each member's event then.
+- `product.incomplete`: A product has had no further file for `--product-timeout` (24h). It can still complete: The same, and `missing`: the `file_id`, `name` and `state` of up to 1,000 other members.
+- Answer with a 2xx status within 15 s. Otherwise the event is repeated with the same `webhook-id`. All events pause for `Retry-After`
+  (up to an hour), for 5 s after 429, 502 or 504, for an hour after 410, and for up to a minute while the server does not answer. `SSL_CERT_FILE` names a private CA.
+- Each failure prints its cause. The step is retried at intervals of up to a minute, and an upload keeps its parts. In place of `--follow`, `--abandon FILE_ID` gives a file up, and
+  `--again FILE_ID` delivers any file again with a new `webhook-id`.
+- `crossflow releases backlog` shows each tenant's waiting files, even while its process is down. With `--prometheus` it prints the gauges
+  `crossflow_delivery_backlog_*` for the node exporter's textfile collector.
+- `cannot tell whether the tenant has had` needs one of those two options, so ask the tenant. A crash or a lost reply has interrupted a publication to a bucket, NFS or overlayfs, or to a directory
+  that was then replaced, and the file is absent. The tenant may have taken it, or the server may have lost it.
+- `LATENCY`: From acceptance, by the satellite's clock, to release. Percentiles are at most 1% too high.
+- `ENTITLED`: The integral of the tenant's bargained share. It is sampled from telemetry every 2 s, and only the operator can read it.

@@ -41,3 +41,21 @@ writing.
 - With 20,000 files of 1 kB, nothing was sent while submissions continued, and the source used 36 CPU s. An opened file
   counted its padding, so it moved behind every unopened file of its size, and each selection scanned all open files.
   Bounding the scan gave 6.5 CPU s, and correcting the order 4.4.
+
+## Behavior in detail
+
+- Finished transfers that a satellite remembers: The newest 100,000, or as many as fit an eighth of its memory.
+- Sent but unanswered: 16,384 files, or as many manifests as fit a sixteenth of the memory, and 4,096 segments of each file. Further ones wait.
+- The API: 32 KiB of headers, 256 connections and 4 unread listings, event pages or exports for each user (a further one gets 503 after 10 s), 1,000 transfers in a page, 300 s for a long poll, 20,000 retained events.
+- Commands: 16 KiB each; 256 unfinished ones for a satellite, and 50,000 in all; 10,000 copy commands on which a deletion can depend; 44 MiB for both kinds together.
+- An upload: 4 GiB. A satellite fetches 8 at a time.
+- An inventory: 64 MiB, 4,096 stations and 256 ground nodes.
+- `scenario generate`: 20,000 satellites, 2,000 stations and 2,000,000 files.
+- `--product ID` groups the files of one command into a *product*. If some are refused, repeat the command; `--wait` includes the earlier files.
+  To replace a member, give `--replaces` and the same name. A satellite that does not know the product also needs `--metadata crossflow.product_file_count=COUNT`.
+- The output is sent only if the program exits with 0. For a pipeline, run `bash -o pipefail -c 'tar c logs | zstd'`. The end of a pipe does not show
+  a failure, so any other pipe needs `--assume-finished` or `CROSSFLOW_ASSUME_FINISHED=1`. `--retry` cannot read a refused stream again.
+- `--move` removes a file once the spool holds it durably. Where it can, the node renames the file into the spool, which needs no free space.
+- `--move` and watches never take a file that is open or mapped for writing. They check that with a kernel *lease*, which the file's owner and the packaged
+  service can get on ext4, XFS, Btrfs, ZFS, F2FS, UBIFS, JFFS2, FAT, exFAT, tmpfs and ramfs. Elsewhere, as on NFS, `--move` needs `--assume-finished`,
+  and a watch needs another mode than `"close"`.

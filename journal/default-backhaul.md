@@ -96,6 +96,16 @@ These rules hold in 0.4.0. The manual has only their summary.
 **Bypasses.** A station bypasses a node whose data waits for seconds, unless it
 waits for a store that is as slow for the others. It bypasses few nodes at a time, and a node that a quarter of the stations bypass owns nothing for a while.
 
+- A station or a ground node dials the seeds from its top-level `listen`, and then every ground node that those know. A ground node accepts each sender with a certificate
+  of the fleet, also behind NAT. A station without a session also dials its last 16 ground nodes, even after a restart. The new ports follow the configured ones, and an unused one shows as down.
+- Ground nodes pass each other the data that a station cannot send directly, so allow UDP between them. Without this section they find each other through the catalog,
+  on the address of their first port. If that port has a socket of its own, they use a random UDP port beside it.
+- `peer`: required: UDP address that the port sends to. A host name is looked up again every 4 s while the port has no session.
+- `backhaul_rate_mbps`, `backhaul_seeds`: The rate and the seeds, by name, of [`[backhaul]`](configuration.md#backhaul). Without seeds, each station gets a port for each ground node, as 0.3.0 needs.
+- List terminals that re-pair as `ports` in the defaults or settings. They get the first port numbers, followed by the node's
+  links and then its backhaul. A comment in each generated file gives the numbers.
+- A new ground node gets data after 5 s. When you stop one, it first finishes its streams, for up to 20 s or until a second signal.
+
 ## What remains
 
 1. Read the sockets' drops of the next real run. If they are few, prefer the stores with the lowest latency for small files in `StoreSelector::choose_store`, and measure that on real machines.

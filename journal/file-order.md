@@ -118,6 +118,15 @@ A study's bounds serve the oldest bytes first, or the fullest spool, which starv
 
 The deadline travels in the header of segment 0, and is stored with the release. It is not signed, so older verifiers still accept the receipt.
 
+## Behavior in detail
+
+- Within a priority, a **deadline** (`send --deadline`, in seconds or as a time) gets four times the rate that it needs, earliest first, up to the whole share.
+  On its own satellite, the file precedes all without a deadline. A late file is still delivered. The ground's `status` and `usage` show the miss, and rely on the satellite's clock.
+- Up to half of the share then goes to spools that are over three quarters full, to overdue files, and to large files that their satellites' links limit.
+- The oldest file of the highest priority gets an eighth of the share once it has waited for 5 s, so a large file still finishes. It leaves half of its satellite's links to shorter files.
+- A file of up to 10 MB goes **express**: it starts at once, by the fewest hops and ahead of other data. A tenant can send a
+  fifth of its share that way, in bursts of one second of its share. A flood of small files travels like any other data.
+
 ## What remains
 
 1. The wait for the first grant, 0.55 s with 5 ms polls, still decides the worst share at 600 satellites. [Local rounds](two-time-scales.md) did not improve on it there.

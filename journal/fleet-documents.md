@@ -96,3 +96,21 @@ These rules hold in 0.4.0. The manual has only their summary.
 
 **Contacts after a reload that needs a restart.** Until that restart, each running port takes the contacts of the
 port with its `peer`, and keeps its own if the file has none. The fault then names `contacts` too.
+
+- A published setting replaces that one field of each node's configuration, or adds an unknown tenant. `policy unset` withdraws it. With `--domain`,
+  it applies only to data that starts in that domain. A tenant with only such settings or entries has a spool quota of 0 in the other domains, until it gets
+  a fleet-wide setting. A domain's configured entry keeps its own values when the fleet-wide ones change.
+  A domain's own minimum rate is met in addition to the tenant's others. Domains with an equal minimum rate share it as one total.
+- If two commands change the same field, the second fails with exit code 6 unless it saw the first. Ground nodes order them through the catalog,
+  so a change survives the loss of its ground node. A change through another node (exit code 2), or while the catalog is down (exit code 4),
+  is refused. With `--unordered` it is published with a warning: the later one by the publishers' clocks then applies, and `policy show` lists the other as overridden.
+- The `planned_` columns apply where they are set. Delay and loss are ignored, because nodes measure them. A link below
+  1 kbit/s in both directions counts as unplanned, so that a corrected plan can pass through it.
+- A plan travels in signed chunks, at about 11 bytes a link. Each node stores all chunks for its neighbors, and uses its
+  previous contacts until the new plan is complete. A node whose volume is full forwards up to 4 MiB from memory.
+  If the command is interrupted, run it again.
+- To change a plan, publish the whole file with the same `--epoch`. Only the differences travel, so one changed row costs about
+  1 kB. The whole plan is sent after large changes, after 32 changes in a row, or if another operator signed the current plan.
+- Of an ION file, `a`, `c` and `d contact`, `a` and `d range`, and `@` apply. Registration, hypothetical, zero-rate and overlapping contacts are skipped and reported. As in ION,
+  `@ +N` is cumulative and a leading 0 is octal.
+- In an HDTN file, `rateBitsPerSec` applies, or else `rate` in Mbit/s. Times are Unix seconds if any start is 10^9 or more. Overlapping contacts merge at the higher rate.

@@ -117,6 +117,16 @@ The check of excessive acceptances had exempted every marked file, so a spool th
 files that were removed. A removed file may end as `conflict` only if an old disk has undone its removal, and such a file must be intact
 again. An old disk suspends the comparison with the catalog only for its own node. The checker newly allows the evictions that complete an unanswered submission.
 
+## Behavior in detail
+
+- The content is deleted without a contact. At the next one, the catalog records the name, size, satellite, time and reason, and the state becomes `evicted` or `expired`.
+- A file that does not fit evicts only its tenant's evictable files of lower priority, and only if it then fits: the lowest priority first, then unsent files, then the oldest.
+  Other members of their products are still delivered.
+- Evictions follow the upload, so the spool can exceed `spool_bytes` during it. On a full *volume* they precede it, need a known size, and omit small and reflinked files.
+  If one frees no blocks, as under a snapshot, the files that were spooled then are not evicted until it does, or until a restart.
+- `--expire` takes a duration in `s`, `m`, `h` or `d`, or a time such as `2027-03-01T12:00:00Z`. A time must have passed on both the satellite's and the ground's clock, so it needs one contact
+  since the node's start. Without such contacts, a restart starts a duration again.
+
 ## What remains
 
 1. The removal trial has no lost store or catalog, and no reserves. Its checker does not require that an eviction was necessary; `EvictionTest` does.

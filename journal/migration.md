@@ -124,6 +124,14 @@ and so missed the first defect. The test of a restore removed the catalog before
 | `test_restore_after_upgrade` | The restored store is refused, and after an adoption the absent file is unresolved. Root's migration leaves only files of the node's user |
 | `test_queued_recovery`: four tests that gave a new store to an old ground node | One runs the old node from the start. The other three became one, in which a deletion that 0.3.0 queued stays guarded. An old node that skips a guarded command has no subject left |
 
+## Behavior in detail
+
+- A million releases in a directory [took](migration.md#measurements) 5 to 6 minutes, 150 MB of memory and 560 MB in `$TMPDIR` or `/var/tmp`. An interrupted migration resumes.
+  A restored, incomplete, unmounted or foreign store is refused unchanged: repair it, or accept it with `store adopt` or `store migrate --adopt`. Use each old cursor once before you retire the first store.
+  To return to a backup from before the migration, also remove the catalog. A forgotten old process can confirm nothing new, except on S3 a ground node of 0.1.0 or a delivery of 0.2.0.
+- The old records stay. Once you have a backup of the catalog, you may remove these from `.crossflow/`: `*.migrated`, `commands`, `delivery-*`, `entitlement*`, `log-chains`, `marks`, `usage` and
+  `log/*/*-*`, and on S3 also `ledger`, `deliveries` and `staging`.
+
 ## What remains
 
 1. Time. At the rate above, 30 million releases take at least 2.5 hours, in which the ground receives nothing, and a resumed migration reads all old records again. No large bucket and no large set of delivery records was measured.

@@ -125,3 +125,10 @@ Three alternating runs of `node_targets.py` on new nodes, at a load average of 2
 | Its CPU s/GB | 5.03, 4.61, 4.90 | 4.44, 4.78, 4.42 |
 
 Two earlier pairs, at a load average of 5-7, gave 3.11 and 4.79 Gbit/s before, and 5.12 and 3.45 after.
+
+## Behavior in detail
+
+- `relay_buffer_bytes`: 150 ms of the fastest port, from 128 to 512 MiB: Memory for traffic in transit. The default fills that port at 5% loss and a 20 ms round trip.
+- `poll_interval_ms`: 1: A busy node wakes once per interval, and a satellite or ground node with under 1 Gbit/s of traffic [every 3 ms](step-coalescing.md). A longer one saves CPU and adds delay at each hop. A value above 20 acts as 20.
+- `worker_threads`: 4; on a ground node, 200 for each store: Limit on the threads for disk, store and hash work. They start on demand. With fewer, a store that hangs can delay the others.
+- `socket_buffer_bytes`: 20 ms of the ports that share a socket, from 16 to 64 MiB: Kernel buffer of each UDP socket, per direction. Without `CAP_NET_ADMIN`, two sysctls cap it.

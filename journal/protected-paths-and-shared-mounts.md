@@ -40,3 +40,10 @@ Both packages depend on libmount, and only the full one on libpq.
 | `test_delivery_service_exits_after_an_unmount`, `test_node_keeps_running_after_the_unmount_of_an_unused_volume` | The monitors restart the service | They are gone |
 | `test_follower_without_the_packaged_unit_exits_with_an_error_after_a_remount` | A user's own namespace is detected | Withdrawn, with an upgrade step |
 | `test_downgraded_satellite_recognizes_its_state` | A downgrade to 0.2.0 finds `state.id` | That copy is no longer written. `test_upgraded_and_downgraded_satellite_recognizes_its_state` upgrades from three releases, and downgrades to 0.3.0 |
+
+## Behavior in detail
+
+- `send` and watches refuse state directories, spools, stores, the node's key with the other keys beside it, the packaged units' credentials, and
+  your `protected_paths`. Configurations and certificates are sent only if you name them, without `--move`.
+  Contents are not searched, so a copy of a secret is sent, and so is a hard link out of a protected directory. Keep `fs.protected_hardlinks = 1`, as the packages set it,
+  or a producer can link a file that only the node can read. To send a protected file on purpose, use `--exec -- cat FILE`.

@@ -46,3 +46,18 @@ after the session's start, and the satellite has sent only open loop for 2 s.
 
 **The return path.** The satellite sends a *tunnel request* toward the nearest uplink, and a ground node that both stations share passes it to the receive-only
 station. That station's encrypted datagrams retrace the request's route, at up to 128 kbit/s.
+
+- If a station with an uplink is reachable through the mesh, the satellite runs a normal session, whose feedback takes that *return path* at up to 128 kbit/s. Otherwise it
+  sends *open loop*, without feedback, and collects its receipts later. From 4 s into the contact, it also does that if the return path is too narrow for feedback.
+  A station of which that path has delivered nothing for 10 s counts as down, so give both stations a common ground node.
+  If a new plan makes a running contact receive-only, its two-way session continues for as long as the uplink works.
+- It has the station's certificate. `plan publish` sends it from the key directory; without a published plan, list it in the satellite's `keys.station_certificates`.
+- The satellite sends at the planned rate from the planned start. It adds repair packets for the loss fraction `open_loop_loss` plus three
+  standard deviations: 9 per 64 packets at the default of 0.05. The ground releases each file that arrives whole.
+  At the next contact with an uplink, the satellite requests its receipts and sends only what is missing.
+- The satellite cannot see a late acquisition, a fade, or loss above `open_loop_loss`. What they destroy is sent again
+  after the next contact with an uplink. The ground keeps incomplete segments for 2 hours.
+- Every second, the satellite makes a new key, and repeats a dated *key offer* for it. So no nonce repeats
+  after a restart, and a station can join at any second.
+- A station accepts an offer only near its own time, and only once, so it receives nothing for 2 to 3 s after a start.
+  The ground discards replayed data as a duplicate ([details](receive-only-stations.md#behavior-in-detail)).

@@ -130,6 +130,20 @@ These rules hold in 0.4.0. The manual has only their summary.
 and after a backward step, its change time can be in the future. In both cases, it is enough that the watch had seen the same version before the signature.
 The satellite dates the signature early by the delay of the links, which is at most 1 s unless a longer delay lasts for five copies of the command and at least 2 s.
 
+- With `move`, the node removes each file once the spool holds it, and logs `watch_file_removed` with the reason. It also removes an emptied directory
+  that a marker is named after or, with `"rename"`, that arrived by a rename. Without `move`, it replaces a damaged or lost copy in the spool by its original.
+- The file ID depends on the node's name and the file's absolute path, modification time and contents. A touched or renamed file is a new file,
+  except that a repeated copy keeps its ID while its checksum marker waits.
+- A symbolic link in the path of `directory` must belong to root or the node's user. No link below it is followed.
+- A *checksum marker* has the format of `sha256sum`, with or without `--tag`, and names files relative to itself, within the tree. Its name ends
+  in `.sha256`, `.sha256sum`, `SHA256SUMS`, `SHA256SUMS.txt` or `sha256sum.txt`, in either case, or in `.done`. A marker with contents is sent too, once each of its
+  files is acknowledged, cancelled, evicted or expired. In the other modes, a file with the modification time 0 or 1980-01-01 waits, because `rsync --partial --times` marks a partial file so.
+- The table has the keys of a watch, and `watches.acme=` removes it. The directory must be within `watch_directories`, without `..` or a symbolic link.
+  The node creates it with the mode of its parent, so only separate parents keep two tenants' producers apart.
+- `rejected`: A symbolic link, an unreadable file, an invalid name: Each scan tries it again, and the alert `CrossflowWatchBlocked` fires.
+- `waiting`: A file with a writer, or without its marker: It is sent once it is finished. Signs of a failed copy also fire the alert. An operator can release it.
+- `ignored`: A name that matches `ignore`, such as a hidden file; an empty directory: It stays until its producer removes it.
+
 ## What remains
 
 1. **Products and metadata.** A checksum marker could make its files a product: `ChecksumMarker::files` has the count, and `CompletionStatement` is the place for a product,

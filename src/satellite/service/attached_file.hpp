@@ -1,4 +1,4 @@
-// Submissions whose contents the node reads from the client's file descriptor (docs/cli.md).
+// Submissions whose contents the node reads from the client's file descriptor (docs/openapi.yaml).
 #pragma once
 
 #include "api/common/api_types.hpp"
