@@ -129,6 +129,12 @@ A review ran 5,000 further seeds, of which four failed:
 - **6100077** left a new store unusable. A repeated `store add` trusted the unsynced record of an interrupted one, and a power loss removed it.
 - **6100801** was the trial's error. Its operator ignored that `store resolve` had failed on a node with an earlier fault.
 
+## Behavior in detail
+
+- A satellite in contact signs and reports each accepted file to the catalog within seconds, at a few hundred files a second for the fleet, and `fleet transfers` says as of when its list is complete. These reports use at most 5% of the bytes
+  that its data uses, and no data waits for them. For a satellite of 0.3.0, or while the catalog is down, the list has only the oldest 20 to 150 files, and none after a revocation.
+  Reports need feedback, so they do not use an open-loop downlink.
+
 ## What remains
 
 1. Measure the record's lag with 600 real satellites under backlog. Each entry is one statement under the write lock, so statements of many rows are the next step.

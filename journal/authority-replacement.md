@@ -103,6 +103,13 @@ Each has a test that failed before its fix.
 These found nothing: 3,167 kills of the three commands at increasing delays, in four fleets that each replaced their CA seven times; two key directories that staged at once; two replacements with 1,800 certificates and 1,200 revocations,
 in which `retire` took under 3 s; and `releases verify` and `fetch` with a forged ground node's release, also with old and new `ca.crt` concatenated.
 
+## Behavior in detail
+
+- Run each through a ground node, again if it is interrupted. No node changes its certificate or restarts, so one that is out of contact or restored catches up. `fleet status` and the operations page show each node's step.
+  Without `--force`, `switch` and `retire` refuse while a node runs 0.3.0 or has never reported, and `retire` while `issued/` lacks a running or revoked certificate. Return no node to 0.3.0 after the switch. The CA can be replaced 7 times.
+- **Stage a spare CA before launch, and keep its key elsewhere.** Otherwise a lost `ca.key` needs a shell on every node, and each node follows whoever stages first: you or a thief.
+  Retirement ends a thief's certificates and sessions. It undoes no revocation, and names the thief's settings and plan for review. Stolen node and operator keys, and the keys of files, stay valid until you revoke their holders.
+
 ## What remains
 
 1. A staged CA cannot be withdrawn. Its own key could sign that, but whoever has it can complete the replacement instead. For a lost key, no rule tells the operator from a thief of `ca.key`.

@@ -80,3 +80,25 @@ The ledger cancels the file ID in every case, so step 1 is no longer possible.
 
 Name the file in step 3, because a resent copy belongs to its source's product, unless the ground had cancelled the source. A deletion with `--product` depends on all
 such commands of the tenant on that satellite, whatever their age. If one of them has failed or put its copy into the product, the deletion fails once, and you can make another copy.
+
+- Otherwise, `crossflow fleet resend TENANT/FILE_ID` sends the spool's copy under a new file ID, provided that it still has its SHA-256.
+   If the ground had cancelled the file or its product, the copy belongs to no product.
+   If it is damaged, `crossflow fleet export` sends the readable bytes as `FILE_ID.partial`, with zeros for bad blocks. Its result counts those zeros and any missing bytes. A local export writes the copy,
+   or exits with 1 and leaves those bytes in `recovered.partial`:
+   ```sh
+   crossflow export TENANT/FILE_ID --output recovered
+   ```
+- You can queue the `fleet` commands of steps 2 and 3 together. A deletion waits for the latest `resend`, `export` or `send-unidentified` of the same content.
+  Unless that succeeds, the deletion fails once with exit code 6; issue it again to delete the content without a copy. It can also fail while the catalog is down.
+  The ledger cancels the file ID in every case, so step 1 is no longer possible.
+- Name the file in step 3, not its product, to which the resent copy belongs too. A deletion with `--product` fails once if any copy command of the tenant on that satellite
+  has failed or put its copy into the product.
+- The log keeps each `resend`, `export` and `send-unidentified` on which a later deletion can depend: one that has not succeeded, a `resend` whose copy may be
+  in a product, and later ones for the same file. After 10,000 of them, a further one exits with 3. To start a new log:
+- `crossflow fleet list-watched NODE` counts the entries that a watch has not taken, and lists 20 of each kind with the reason. If the producer
+  will write no marker, state that the file is finished with `crossflow fleet send-watched NODE PATH`. That
+  covers the waiting files at or below `PATH` that have not changed since you signed the command. If the satellite's clock is fast, a file must be older by that much,
+  unless the watch had already seen it.
+- `crossflow fleet status NODE` shows the cause. The node keeps relaying, and deletes nothing. To *adopt* is to
+  continue with the volumes that are there now: run `crossflow fleet adopt-spool NODE`, or `crossflow spool adopt --config FILE` on the satellite.
+  If the node is stopped, start it before the next reboot. The request can expire at a reboot, and expires if the node starts on another volume.

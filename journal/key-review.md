@@ -75,6 +75,25 @@ The standards' vectors pass under QEMU's Nehalem and Haswell, which lack VAES. T
 Since replies carry the keys, the source of `test_station_of_a_new_fleet_gains_nothing_by_withholding_the_keys` can have them before its first file. `test_revocation_of_a_ground_node_replaces_the_installation_key` now proves
 that the installation key hides a file, and its search finds the plaintext if encryption is disabled. Together they are as strict as before.
 
+## Behavior in detail
+
+- A node refuses a key that all users can access. `issued/` keeps the certificates' IDs unique, so issue from one copy of the key directory, and back it up after each use. If two running nodes share an ID,
+  as after cloning a disk image, the ground nodes report the fault `identity`.
+- `crossflow fleet rotate-key sat-2` needs `ca.key`. The satellite generates a key, tests its certificate like a change of settings, and stores both in its
+  `rotated_key_file`. The command then revokes the earlier certificates; if interrupted, run it again. It cannot help once a thief uses the old key.
+  A certificate that is installed by hand overrules all rotations.
+- **Revoking an operator** voids its settings, so the command signs the current ones again and lists them for review. Run it through a ground node, or else
+  a setting that only the catalog has is void, and named in the fault `policy`. Its waiting commands fail. Its contact plan stays until you publish another.
+- **Revoking a ground node** replaces the keys of the files. It also replaces the installation key in the key directory, so install the other ground nodes' updated `NAME.key` before a satellite gets the new `ca.crt`. With the new `ca.crt`, `crossflow releases` refuses its later releases, by a date that a thief can forge.
+  Stop the node first if you can. If the command could not read the catalog and the node's clock was ahead, correct the date in `ca.crt`.
+- A thief with the catalog or a link also gets later keys, until a revocation's new keys reach the satellite.
+  Neighbors that withhold keys keep it on its last ones, beyond those periods. They can replay older ones only after its state is lost or their signer is revoked.
+  If a key is lost or erased, the satellite resends the affected segments after its next two-way contact.
+- **Each ground node keeps the private keys in `STATE_DIRECTORY/stream-keys`. Exclude that from backups.** A new node gets them sealed through the catalog, whose backups reveal none. A stopped node erases nothing, and erasure does not scrub disk blocks.
+  A satellite's `stream-keys` opens what it has sent since its keys last changed.
+- Packets: AES-256-GCM, with a key for each direction (RFC 5705) that changes every 2^25 packets, as in QUIC. An encrypted file's bytes are only authenticated.
+- Files: DHKEM(X25519, HKDF-SHA256) of RFC 9180, then AES-256-GCM-SIV (RFC 8452) for each header and generation, so no restart, restore or damaged read reuses a keystream.
+
 ## What remains
 
 1. A replay after the signer's revocation can return a satellite to older keys, until any honest neighbor appears.

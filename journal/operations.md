@@ -85,3 +85,19 @@ These rules hold in 0.4.0. The manual has only their summary.
 
 **Reports after a restart.** A ground node that has lost its state directory
 reads the summaries of its last reports from the catalog. If its clock is behind its stored reports, they are `STALE`, and their ages are lower bounds.
+
+- Every node reports to every ground node, every two seconds if its links allow. A ground node that lacks a link to a station hears it through another
+  ground node with which it shares a station. These commands need no key.
+- No data leaves without the token, which is random unless `--token-file` supplies at least 32 characters. The server has no TLS,
+  so a team needs an SSH tunnel, or a proxy that passes on the `Host` header for `--host-name`.
+- The page shows the fleet in a browser, starting with what needs attention. Its delivered bytes and latencies are those of
+  `crossflow usage`. The file search matches any part of an ID, name or product, in any letter case.
+- `crossflow fleet upload cloud-mask.onnx sat-1 sat-2` copies a file into each satellite's
+  `upload_directory`. The file appears only when it is complete, verified and durable, and
+  `fleet list-uploads` and `fleet remove-upload` manage it. An upload resumes after a restart or a lost path, and yields to other messages on a busy uplink. Each satellite
+  passes the chunks on to those behind it, so `--all` crosses each uplink about once.
+- The executable that was installed before launch then runs the new one as its child. It keeps the version once that has run for `--soak` seconds, opened its spool and heard from the ground.
+  After an exit, a power loss or `--rollback-after` seconds, the previous version returns without the ground, and the result has the failed one's last output. `fleet status` shows the upload's name in the version.
+- A node writes one event per line to standard error, as logfmt or, with `[log] format = "json"`, as JSON.
+  Each event name may write a burst of 20 lines and then one a second, and the field `suppressed` counts the omitted ones. So track
+  files with `/v1/events`, not with the log.

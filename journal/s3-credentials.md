@@ -43,3 +43,10 @@ and get none of Debian's security updates. The library could replace at most the
 
 A system call cannot be interrupted, so in a directory a deadline only abandons its thread. While a whole store hangs, the monitor reports that and ends no call,
 because each retry would occupy another thread. The `releases` commands make their system calls without a deadline.
+
+## Behavior in detail
+
+- A location `s3://BUCKET[/PREFIX]` keeps a store in an existing bucket. Ground nodes need `s3:GetObject`, `PutObject`, `DeleteObject`,
+  `ListBucket`, `ListBucketMultipartUploads`, `ListMultipartUploadParts` and `AbortMultipartUpload`, and open up to about 700 connections.
+  Reads and lists must be strongly consistent. A lifecycle rule should abort old uploads, and must not expire anything below `.crossflow/`. A proxy must pass on `Last-Modified`, which identifies a restored store, and `ETag` and `x-amz-request-id`, which tell the server's reply from the proxy's own page. A node refuses a
+  server without conditional create. **A receipt is only as durable as the server's reply:**
