@@ -92,6 +92,12 @@ and two nodes that each lacked the other's store moved one upload back and forth
 | `catalog_recovery`: changed `store.catalog` | Deleted: no store is without a catalog |
 | The audit: deleted ledger record | A deleted journal entry |
 
+## Behavior in detail
+
+- One machine needs no setting. The first ground node creates the SQLite file `catalog-ID.sqlite` beside its state directory, or inside it if the parent is not
+  writable, is public or is on another volume. Each store records that path in `.crossflow/catalog`, where other nodes and commands find it. A node on
+  a second machine is refused: several machines need PostgreSQL.
+
 ## What remains
 
 1. The stores now have [a backup of the commands and deliveries](catalog-second-review.md).

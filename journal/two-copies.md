@@ -90,6 +90,11 @@ It is now three times the age, and at most a week, so a taken file's copy can st
 
 A lost store's files are still not published again. The single release is a promise, and `fetch` and deliveries reach the copies.
 
+## Behavior in detail
+
+- The copy is `.crossflow/objects/TENANT/FILE_ID.*`. Readers use it, with a warning, if the file is damaged or its store is down. The nodes replace a damaged one after their monthly hash, or once an operator's
+  `verify`, `fetch` or `deliver` has found it. It is no backup, because a deleted file counts as taken. Its copy goes within seconds after `--remove-after`, and otherwise within three times its age, or a week.
+
 ## What remains
 
 1. An original with flipped bits stays in its tenant's directory, and `--remove-after` does not remove it. An object that fails with EIO is retried, and not replaced. A tenant's reader cannot report damage.
