@@ -45,9 +45,9 @@ struct SampleWriter {
     collector.add_sample(name, kind, description != nullptr ? description : get_description(name), labels,
                          static_cast<double>(value));
   }
-  [[nodiscard]] SampleWriter add_label(std::string name, std::string value) const {
+  [[nodiscard]] SampleWriter add_label(std::string_view name, std::string_view value) const {
     SampleWriter writer = *this;
-    writer.labels.push_back({std::move(name), std::move(value)});
+    writer.labels.add_label(name, value);
     return writer;
   }
 };
@@ -89,7 +89,7 @@ void add_node_samples(const SampleWriter& writer, const NodeTelemetry& node, Tim
   const Summary& summary = *node.summary;
   const auto role = static_cast<Role>(summary.role());
   const bool is_stale = now > node.stale_time;
-  writer.add_label("role", std::string(to_string(role)))
+  writer.add_label("role", to_string(role))
       .add_label("version", summary.version())
       .add_sample("info", Gauge, 1, "The node's role and release.");
   writer.add_sample("telemetry_age_seconds", Gauge, to_seconds(now - node.summary_time),
@@ -138,13 +138,15 @@ std::string format_fleet_metrics(const FleetSnapshot& snapshot) {
 
 Result<std::string> format_tenant_metrics(const CatalogReader& catalog, WallTime now) {
   MetricCollector collector;
+  // The first query has the order of the primary key, so it needs no sort.
   ASSIGN_OR_RETURN(
       const auto rows,
-      catalog.read_rows({"SELECT tenant, COUNT(size), SUM(size), COALESCE(MIN(accept_time), $1),"
-                         " SUM(CASE state WHEN 'missing' THEN 1 ELSE 0 END) FROM (SELECT tenant, size, accept_time,"
-                         " state FROM acceptances WHERE end_time = 0 UNION ALL SELECT tenant, NULL, NULL, NULL"
-                         " FROM tenants) AS open_files WHERE tenant <> $2 GROUP BY tenant",
-                         {to_unix_microseconds(now), get_event_key("").tenant}}));
+      catalog.read_rows(
+          {"SELECT tenant, COUNT(*), SUM(size), MIN(accept_time), COUNT(*) FILTER (WHERE state = 'missing')"
+           " FROM acceptances WHERE end_time = 0 GROUP BY tenant UNION ALL SELECT tenant, 0, 0, $1, 0"
+           " FROM tenants WHERE tenant <> $2 AND NOT EXISTS (SELECT 1 FROM acceptances"
+           " WHERE acceptances.tenant = tenants.tenant AND end_time = 0) ORDER BY 1",
+           {to_unix_microseconds(now), get_event_key("").tenant}}));
   for (const SqlRow& row : rows) {
     const SampleWriter writer{collector, {{"tenant", row[0].get_text()}}};
     writer.add_sample("tenant_open_files", Gauge, row[1].get_integer(), "Accepted files that have no outcome.");
