@@ -2,6 +2,7 @@
 
 #include <openssl/err.h>
 #include <openssl/pem.h>
+#include <openssl/provider.h>
 
 namespace crossflow {
 namespace {
@@ -33,6 +34,19 @@ Result<OpensslPointer<X509>> parse_certificate_pem(std::string_view pem) {
   OpensslPointer<X509> certificate(PEM_read_bio_X509(open_text(pem).get(), nullptr, refuse_passphrase, nullptr));
   if (!certificate) return make_error(ErrorCode::InvalidArgument, "not a PEM certificate ({})", take_openssl_error());
   return certificate;
+}
+
+Result<OpensslPointer<X509>> parse_certificate_fields(std::string_view pem) {
+  static OSSL_LIB_CTX* const kContextWithoutDecoders = [] {
+    OSSL_LIB_CTX* const context = OSSL_LIB_CTX_new();
+    CROSSFLOW_CHECK(context != nullptr && OSSL_PROVIDER_load(context, "null") != nullptr);
+    return context;
+  }();
+  X509* certificate = own_object(X509_new_ex(kContextWithoutDecoders, nullptr)).release();
+  const bool is_valid = PEM_read_bio_X509(open_text(pem).get(), &certificate, refuse_passphrase, nullptr) != nullptr;
+  OpensslPointer<X509> owner(certificate);  // Some failures have freed it and set it to null.
+  if (!is_valid) return make_error(ErrorCode::InvalidArgument, "not a PEM certificate ({})", take_openssl_error());
+  return owner;
 }
 
 Result<std::vector<Bytes>> parse_certificates_pem(std::string_view pem) {

@@ -44,6 +44,8 @@ std::string take_openssl_error();
 OpensslPointer<EVP_PKEY> generate_key();
 Result<OpensslPointer<EVP_PKEY>> parse_public_key_pem(std::string_view pem);
 Result<OpensslPointer<X509>> parse_certificate_pem(std::string_view pem);
+/// Leaves the public key undecoded, which saves OpenSSL 3.0 nine tenths of the time. The result can verify nothing.
+Result<OpensslPointer<X509>> parse_certificate_fields(std::string_view pem);
 /// Returns the DER form of each certificate in `pem`, and at least one.
 Result<std::vector<Bytes>> parse_certificates_pem(std::string_view pem);
 Bytes encode_certificate(const X509& certificate);

@@ -32,7 +32,7 @@ Result<std::string> read_pem_file(const std::filesystem::path& path, Parser pars
 }  // namespace
 
 Result<std::string> read_certificate_file(const std::filesystem::path& path) {
-  return read_pem_file(path, parse_certificate_pem);
+  return read_pem_file(path, parse_certificate_fields);
 }
 
 Result<std::string> read_private_key_file(const std::filesystem::path& path) {

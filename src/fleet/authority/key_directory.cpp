@@ -119,7 +119,7 @@ Result<std::vector<IssuedKey>> read_issued_certificates(const path& directory) {
     if (entry->path().extension() != ".crt") continue;
     // An empty file is a reservation: its command is still running, or ended before it wrote the key.
     if (std::error_code size_error; entry->file_size(size_error) == 0) continue;
-    ASSIGN_OR_RETURN(const auto certificate, read_certificate_file(entry->path()).and_then(parse_certificate_pem));
+    ASSIGN_OR_RETURN(const auto certificate, read_certificate_file(entry->path()).and_then(parse_certificate_fields));
     ASSIGN_OR_RETURN(CertificateSubject subject, read_certificate_subject(*certificate));
     keys.push_back({.subject = std::move(subject), .certificate = encode_certificate(*certificate)});
   }
