@@ -1,10 +1,9 @@
-#include <nlohmann/json.hpp>
+#include <boost/json.hpp>
 
 #include "api/client/http_client.hpp"
 #include "api/client/progress_text.hpp"
 #include "api/common/api_json.hpp"
 #include "api/common/url_encoding.hpp"
-#include "base/core/json_text.hpp"
 #include "base/core/timestamp.hpp"
 #include "fleet/pages/common/access_token.hpp"
 #include "ground/queries/release_api.hpp"
@@ -14,7 +13,7 @@
 namespace crossflow {
 namespace {
 
-using Json = nlohmann::json;
+using Json = boost::json::value;
 using Requester = std::function<Result<std::string>(const std::string& target)>;
 
 constexpr std::chrono::seconds kTimeout = 60s;
@@ -34,26 +33,31 @@ std::string make_target(std::string target, const std::optional<std::string>& te
   return target;
 }
 
+std::string get_text(const Json& json, const char* name) { return std::string(json.at(name).as_string()); }
+
 Result<ListedRelease> parse_release(const Json& json) {
-  ListedRelease release{.store_location = json.at("location")};
-  ASSIGN_OR_RETURN(release.record, parse_ledger_record(dump_json(json)));
+  ListedRelease release{.store_location = get_text(json, "location")};
+  ASSIGN_OR_RETURN(release.record, parse_ledger_json(json));
   const std::string suffix = "/" + release.record.path;
   if (!release.record.release || !release.store_location.ends_with(suffix))
     return make_error(ErrorCode::Corrupt, "the API lists {:?}, which is no release", release.store_location);
   release.store_location.resize(release.store_location.size() - suffix.size());
-  for (const Json& copy : json.value("copies", Json::array()))
-    release.copies.emplace_back(copy.at("store"), copy.at("path"));
-  const std::string loss = json.value("loss", "");
+  const boost::json::object& fields = json.as_object();
+  if (fields.contains("copies")) {
+    for (const Json& copy : json.at("copies").as_array())
+      release.copies.emplace_back(get_text(copy, "store"), get_text(copy, "path"));
+  }
+  const std::string loss = fields.contains("loss") ? get_text(json, "loss") : "";
   release.is_missing = loss == "missing";
-  release.is_store_retired = json.value("store_retired", false);
+  release.is_store_retired = fields.contains("store_retired") && json.at("store_retired").as_bool();
   if (!loss.empty() && !release.is_missing)
     release.outcome = loss == "lost" ? FileOutcome::Lost : FileOutcome::Unresolved;
   return release;
 }
 
 Result<ReleasePage> parse_page(const Json& json) {
-  ReleasePage page{.cursor = json.at("cursor"), .has_more = json.at("has_more")};
-  for (const Json& release : json.at("releases")) {
+  ReleasePage page{.cursor = get_text(json, "cursor"), .has_more = json.at("has_more").as_bool()};
+  for (const Json& release : json.at("releases").as_array()) {
     ASSIGN_OR_RETURN(page.releases.emplace_back(), parse_release(release));
   }
   return page;
@@ -99,8 +103,8 @@ class ApiSource final : public ReleaseSource {
   template <typename Value>
   Result<Value> fetch_json(const std::string& target, Result<Value> (*parse)(const Json&)) try {
     ASSIGN_OR_RETURN(const std::string body, send_request_(target));
-    return parse(Json::parse(body));
-  } catch (const Json::exception& exception) {
+    return parse(boost::json::parse(body));
+  } catch (const std::exception& exception) {
     return make_error(ErrorCode::Corrupt, "the API's response is invalid: {}", exception.what());
   }
 

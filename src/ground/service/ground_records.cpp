@@ -50,9 +50,10 @@ Result<WallTime> GroundRecords::find_latest_release_time(NodeId node_id) {
   ASSIGN_OR_RETURN(
       const auto rows,
       query_tenants(std::nullopt,
-                    "SELECT MAX(latest.release_time), certificate FROM (SELECT release_time, file_number FROM releases"
-                    " WHERE tenant = $1 ORDER BY release_time DESC LIMIT $2) AS latest JOIN files USING (file_number)"
-                    " JOIN certificates USING (certificate_id) GROUP BY certificate",
+                    "SELECT time, certificate FROM (SELECT MAX(latest.release_time) AS time, certificate_id FROM"
+                    " (SELECT release_time, file_number FROM releases WHERE tenant = $1 ORDER BY release_time DESC"
+                    " LIMIT $2) AS latest JOIN files USING (file_number) GROUP BY certificate_id) AS signers"
+                    " JOIN certificates USING (certificate_id)",
                     {kLatestReleaseCount}));
   WallTime latest_time;
   for (const SqlRow& row : rows) {

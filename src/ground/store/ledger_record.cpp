@@ -126,21 +126,25 @@ std::string encode_ledger_record(const LedgerRecord& record) {
   return dump_json(json) + "\n";
 }
 
-Result<LedgerRecord> parse_ledger_record(std::string_view text) {
-  try {
-    // Queries parse thousands of records, for which nlohmann::json is too slow (journal/record-packs.md).
-    boost::json::monotonic_resource memory(2 * text.size());
-    const boost::json::value json = boost::json::parse(text, &memory);
-    if (const auto version = json.at("format_version").to_number<double>(); version != kRecordFormatVersion) {
-      return make_error(ErrorCode::UnsupportedFormat, "the ledger record has format version {}, expected {}", version,
-                        kRecordFormatVersion);
-    }
-    auto record = parse_fields(json);
-    if (!record) return make_error(ErrorCode::Corrupt, "invalid ledger record: {}", record.error().message);
-    return record;
-  } catch (const std::exception& exception) {
-    return make_error(ErrorCode::Corrupt, "invalid ledger record: {}", exception.what());
+Result<LedgerRecord> parse_ledger_json(const boost::json::value& json) try {
+  if (const auto version = json.at("format_version").to_number<double>(); version != kRecordFormatVersion) {
+    return make_error(ErrorCode::UnsupportedFormat, "the ledger record has format version {}, expected {}", version,
+                      kRecordFormatVersion);
   }
+  auto record = parse_fields(json);
+  if (!record) return make_error(ErrorCode::Corrupt, "invalid ledger record: {}", record.error().message);
+  return record;
+} catch (const std::exception& exception) {
+  return make_error(ErrorCode::Corrupt, "invalid ledger record: {}", exception.what());
+}
+
+Result<LedgerRecord> parse_ledger_record(std::string_view text) {
+  // Queries parse thousands of records, for which nlohmann::json is too slow (journal/record-packs.md).
+  boost::json::monotonic_resource memory(2 * text.size());
+  boost::json::error_code error;
+  const boost::json::value json = boost::json::parse(text, error, &memory);
+  if (error) return make_error(ErrorCode::Corrupt, "invalid ledger record: {}", error.message());
+  return parse_ledger_json(json);
 }
 
 }  // namespace crossflow

@@ -12,6 +12,10 @@
 #include "base/naming/delivery_key.hpp"
 #include "base/naming/known_stores.hpp"
 
+namespace boost::json {
+class value;  // NOLINT(readability-identifier-naming)
+}
+
 namespace crossflow {
 
 /// The cancellation of one of its file IDs records an event, such as the confirmation of a command.
@@ -69,5 +73,6 @@ Bytes encode_release_statement(const DeliveryKey& key, const ReleaseInfo& releas
 std::string encode_ledger_record(const LedgerRecord& record);
 /// Fails with Corrupt or UnsupportedFormat.
 Result<LedgerRecord> parse_ledger_record(std::string_view text);
+Result<LedgerRecord> parse_ledger_json(const boost::json::value& json);
 
 }  // namespace crossflow
