@@ -246,6 +246,17 @@ def test_command_is_unconfirmed_until_a_store_has_it(fleet: LocalFleet, ground_n
     wait_until(lambda: operator.get_command(command_id)["is_confirmed"])
 
 
+def test_command_does_not_wait_for_the_backup_of_open_files(fleet: LocalFleet) -> None:
+    operator = start_commanded_fleet(fleet)
+    operator.run_command("list-watched", "source")
+    # A ground outage leaves this many unsaved rows.
+    run_sql(fleet, "WITH RECURSIVE numbers (n) AS (SELECT 0 UNION ALL SELECT n + 1 FROM numbers WHERE n < 250000)"
+                   " INSERT INTO acceptances SELECT 'acme', 'file-' || n, 'silent', 'name', '', 0, 1, 1, -1, 1,"
+                   " 'queued', '', 1, 1, 0, 0, 1, 0 FROM numbers")
+    assert operator.run_json("set", "source", "log.level=debug", "--no-wait")["is_confirmed"]
+    assert run_sql(fleet, "SELECT 1 FROM acceptances WHERE backup_stamp <> revision LIMIT 1")
+
+
 def test_command_of_an_outage_reaches_the_journal_so_that_a_restore_is_refused(fleet: LocalFleet) -> None:
     operator = start_commanded_fleet(fleet)
     wait_until(lambda: "log_error" not in operator.ground.send_request("GET", "/v1/fleet/command-targets").json)

@@ -20,6 +20,7 @@ struct NodeTelemetry {
   TimePoint details_time = TimePoint::min();
   /// When the next summary is overdue. It follows the observed interval, which is longer behind a thin link.
   TimePoint stale_time = TimePoint::min();
+  bool has_recorded_files = false;  ///< The catalog has the files that `details` omit.
 };
 
 /// Since the start of this ground node.

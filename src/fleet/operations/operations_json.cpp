@@ -330,7 +330,8 @@ std::string encode_fleet_transfers(const FleetSnapshot& snapshot, const FleetTra
       for (const NodeTelemetry& node : snapshot.nodes) {
         if (filter.node && node.name != *filter.node) continue;
         const auto& tenants = node.details->unlisted_tenants();
-        if (!filter.tenant || tenants.empty() || std::ranges::count(tenants, *filter.tenant) > 0)
+        if (!node.has_recorded_files &&
+            (!filter.tenant || tenants.empty() || std::ranges::count(tenants, *filter.tenant) > 0))
           unlisted_count += node.details->unlisted_count();
         for (const telemetry::TransferEntry& entry : node.details->transfers()) {
           if (matches_filter(entry, filter) && match_count++ < filter.max_count)

@@ -322,7 +322,7 @@ Result<std::size_t> call_stores(const CatalogState& state, const BackupCaller& c
 }
 
 Result<bool> write_backup(const std::shared_ptr<Database>& shared_database, const BackupCaller& call_store,
-                          const CatalogState& state, WallTime now) {
+                          const CatalogState& state, WallTime now, bool includes_rows) {
   Database& database = *shared_database;
   const std::size_t store_count = count_backup_stores(state);
   Statements queries{
@@ -333,7 +333,7 @@ Result<bool> write_backup(const std::shared_ptr<Database>& shared_database, cons
   for (const TableBackup& table : kTables) {
     queries.push_back({fmt::format("SELECT {0}, {1}, {2} FROM {3} AND backup_stamp <> {0} LIMIT $1", table.stamp,
                                    table.saved_columns, fmt::join(table.key_columns, ", "), table.source),
-                       {kPageRowCount, (now - 1min).time_since_epoch() / 5min}});
+                       {includes_rows ? kPageRowCount : 0, (now - 1min).time_since_epoch() / 5min}});
   }
   queries.push_back(
       {fmt::format("SELECT last_number, snapshot_number, snapshot_hash, {} FROM backup_state", kLastCommandEntry)});
@@ -358,7 +358,7 @@ Result<bool> write_backup(const std::shared_ptr<Database>& shared_database, cons
   };
   ASSIGN_OR_RETURN(const std::size_t working_count, call_stores(state, call_store, store_count, find_snapshot));
   ASSIGN_OR_RETURN(const bool is_reset, working_count == store_count ? reset_stamps(database, state, now) : false);
-  if (is_reset) return write_backup(shared_database, call_store, state, now);
+  if (is_reset) return write_backup(shared_database, call_store, state, now, includes_rows);
   const bool has_snapshot = is_unused || *lacking_count == 0;
   if (has_snapshot && !has_changes) return false;
 
@@ -472,22 +472,23 @@ Result<Statements> read_change_statements(const StoredRecord& record) {
 
 }  // namespace
 
-Result<bool> save_operations(const std::shared_ptr<Database>& database, const BackupCaller& call_store, WallTime now) {
+Result<bool> save_operations(const std::shared_ptr<Database>& database, const BackupCaller& call_store, WallTime now,
+                             bool includes_rows) {
   if (!check_schema(*database)) return false;  // The node reports that.
   ASSIGN_OR_RETURN(const CatalogState state, read_catalog_state(*database));
   if (!state.is_recovered || !state.has_same_incarnation) return false;
-  return write_backup(database, call_store, state, now);
+  return write_backup(database, call_store, state, now, includes_rows);
 }
 
-Result<bool> OperationsBackup::save_changes(WallTime now) {
+Result<bool> OperationsBackup::save_changes(WallTime now, bool includes_rows) {
   const std::lock_guard lock(mutex_);
-  return save_operations(database_, std::bind_front(&OperationsBackup::call_store, this), now);
+  return save_operations(database_, std::bind_front(&OperationsBackup::call_store, this), now, includes_rows);
 }
 
 Result<> OperationsBackup::save_documents() {
   constexpr int kMaxTryCount = 10;
   for (int count = 0; count < kMaxTryCount; ++count) {
-    ASSIGN_OR_RETURN(const bool has_more, save_changes(WallTime::clock::now()));
+    ASSIGN_OR_RETURN(const bool has_more, save_changes(WallTime::clock::now(), /*includes_rows=*/false));
     if (!has_more) return {};
   }
   return make_error(ErrorCode::Unavailable, "changes remain after {} backups", kMaxTryCount);

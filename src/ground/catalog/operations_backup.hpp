@@ -13,7 +13,8 @@ namespace crossflow {
 /// Runs a call on the store of a row. The call owns what it uses, so it may outlast a timeout.
 using BackupCaller = std::function<Result<bool>(const StoreRow&, std::function<Result<bool>(BlobStore&)>)>;
 /// As OperationsBackup::save_changes(), but without threads of its own.
-Result<bool> save_operations(const std::shared_ptr<Database>& database, const BackupCaller& call_store, WallTime now);
+Result<bool> save_operations(const std::shared_ptr<Database>& database, const BackupCaller& call_store, WallTime now,
+                             bool includes_rows = true);
 
 /// Blocking and thread-safe. Any number of processes may run it.
 class OperationsBackup {
@@ -21,9 +22,10 @@ class OperationsBackup {
   explicit OperationsBackup(std::shared_ptr<Database> database) : database_(std::move(database)) {}
 
   /// Writes the changes since the last backup to the first active store that works, or to the first two while a
-  /// tenant has two copies. Returns true if more remain.
-  Result<bool> save_changes(WallTime now);
+  /// tenant has two copies. Returns true if more remain. Without `includes_rows`, it writes only the documents.
+  Result<bool> save_changes(WallTime now, bool includes_rows = true);
   /// After a success, a store has the commands and the policy that the recovered catalog had at the call.
+  /// It does not wait for the tables' rows, of which an outage can leave a million unsaved.
   Result<> save_documents();
   /// Returns whether any node has saved the command log up to the entry `index`. False if the catalog cannot tell.
   bool has_command_entry(std::uint64_t index);

@@ -33,8 +33,8 @@ struct AcceptanceFilter {
   std::optional<std::string> tenant;
   std::optional<std::string> file_id;
   std::optional<std::string> product;
-  std::optional<std::string> state;
-  std::string text;  ///< Selects at least the rows that matches_search() would.
+  std::optional<std::string> state;  ///< "sending" selects the queued files with sent bytes.
+  std::string text;                  ///< Selects at least the rows that matches_search() would.
   bool includes_ended = false;
   std::size_t max_count = 100'000;
 };
@@ -43,7 +43,7 @@ struct SatelliteReport {
   WallTime time;
   std::optional<WallTime> complete_time;  ///< The catalog has each file that the satellite had accepted by then.
   std::uint64_t unreported_count = 0;
-  acceptances::Progress progress;
+  acceptances::Progress progress;  ///< Empty unless its list has a row of the satellite.
 
   /// These return null and 0 for a tenant or a file of which nothing was being sent.
   [[nodiscard]] const acceptances::Progress::Flow* find_flow(const std::string& tenant) const;
@@ -56,7 +56,7 @@ struct AcceptanceList {
   std::map<std::string, SatelliteReport> reports;  ///< Of all satellites.
 };
 
-/// Reads one snapshot. A row can outlast its file's release by a second.
+/// The rows and the reports are one snapshot. A row can outlast its file's release by a second.
 Result<AcceptanceList> list_acceptances(const CatalogReader& catalog, const AcceptanceFilter& filter);
 
 }  // namespace crossflow

@@ -207,9 +207,9 @@ struct GroundOperations::State {
       row_filter.includes_ended = is_cancelled(state);
     }
     row_filter.includes_ended |= filter.state == "lost";
-    row_filter.state = filter.state == "sending" ? "queued" : filter.state;
+    row_filter.state = filter.state;
     ASSIGN_OR_RETURN(filter.max_count, get_number_parameter(request, "limit", kMaxPageSize, kMaxListSize));
-    // Few queued files are being sent, and only their satellites' reports tell which.
+    // Newer telemetry can overrule the state of any of these rows.
     row_filter.max_count = filter.state == "sending" ? kMaxListSize : filter.max_count;
     const Result<AcceptanceList> list = read_acceptances(row_filter);
     ASSIGN_OR_RETURN(FleetSnapshot snapshot, get_snapshot());
@@ -217,8 +217,7 @@ struct GroundOperations::State {
       RETURN_IF_ERROR(encode_fleet_node(snapshot, *filter.node));
     if (!list)
       return make_json_response(encode_fleet_transfers(snapshot, filter, {.catalog_error = list.error().message}));
-    TransferCoverage coverage = merge_acceptances(*list, filter.node, WallTime::clock::now(), snapshot);
-    if (filter.state == "sending") coverage.min_match_count = 0;
+    const TransferCoverage coverage = merge_acceptances(*list, filter.node, WallTime::clock::now(), snapshot);
     return make_json_response(encode_fleet_transfers(snapshot, filter, coverage));
   }
 
@@ -241,7 +240,7 @@ struct GroundOperations::State {
                      query_catalog([=, database = stores.get_database()](const CatalogReader& reader) {
                        return declare_satellite_loss(reader, *database, name, is_heard, WallTime::clock::now());
                      }));
-    std::ignore = back_up_documents();
+    std::ignore = backup.save_changes(WallTime::clock::now());  // The periodic backup saves any further page.
     return make_json_response(std::move(response));
   }
 

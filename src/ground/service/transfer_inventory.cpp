@@ -49,19 +49,22 @@ TransferCoverage merge_acceptances(const AcceptanceList& list, const std::option
     const bool is_recorded =
         report != list.reports.end() && report->second.complete_time &&
         (snapshot.time > telemetry.stale_time || now - report->second.time <= kSatelliteSilenceTimeout);
-    const auto details = std::make_shared<telemetry::Details>();
-    if (!is_recorded || snapshot.time <= std::max(telemetry.stale_time, telemetry.details_time + kContactTimeout))
-      *details = *telemetry.details;
-    if (is_recorded) details->clear_unlisted_count();
-    auto& entries = *details->mutable_transfers();
+    if (is_recorded && snapshot.time > std::max(telemetry.stale_time, telemetry.details_time + kContactTimeout))
+      telemetry.details = std::make_shared<telemetry::Details>();
     const auto is_lost = [&](const telemetry::TransferEntry& entry) {
       return entry.state() == to_string(TransferState::Acknowledged) &&
              lost_keys.contains({entry.tenant(), entry.file_id()});
     };
-    entries.erase(std::remove_if(entries.begin(), entries.end(), is_lost), entries.end());
-    for (const telemetry::TransferEntry& entry : entries)
+    if (std::ranges::any_of(telemetry.details->transfers(), is_lost)) {
+      const auto details = std::make_shared<telemetry::Details>(*telemetry.details);
+      auto& entries = *details->mutable_transfers();
+      entries.erase(std::remove_if(entries.begin(), entries.end(), is_lost), entries.end());
+      telemetry.details = details;
+    }
+    telemetry.has_recorded_files = is_recorded;
+    if (!std::ranges::binary_search(list.rows, telemetry.name, {}, &AcceptanceRow::satellite)) continue;
+    for (const telemetry::TransferEntry& entry : telemetry.details->transfers())
       listed_files.insert({telemetry.name, {entry.tenant(), entry.file_id()}});
-    telemetry.details = details;
   }
   std::map<std::string, telemetry::Details> additions;
   for (const auto& [name, report] : list.reports) {
