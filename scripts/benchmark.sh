@@ -177,7 +177,7 @@ run_operator_suite() {
   "$PYTHON" benchmarks/fleet/measure_import.py
   "$PYTHON" benchmarks/fleet/measure_spread.py --plan-days 7
   build/release/fleet_benchmarks --benchmark_filter=operate_fleet
-  "$PYTHON" benchmarks/fleet/measure_features.py
+  for scale in 1 10; do "$PYTHON" benchmarks/commands/measure_commands.py --scale "$scale"; done
   "$PYTHON" benchmarks/releases/measure_large_catalog.py
   for run in steady_fiftieth_bytes:1 "saturated:${SCALE:-0.02}"; do
     is_selected "${run%:*}" || continue

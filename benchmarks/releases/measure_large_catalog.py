@@ -36,15 +36,20 @@ FILTERS = [
 ]
 
 
-def add_releases(path: Path, release_count: int) -> None:
-    """Copies the one release in `path`. TENANT gets half of the copies, and 29 others the rest. IDs are random."""
-    release_time = f"{START_TIME_US} + number * {YEAR_US // release_count}"
+def add_releases(path: Path, release_count: int, busiest_tenant: str = TENANT, scale: int = 1,
+                 period_us: range = range(START_TIME_US, START_TIME_US + YEAR_US)) -> None:
+    """Copies the one release in `path`, with random IDs, for 600 * `scale` satellites and 30 * `scale` tenants.
+
+    `busiest_tenant` gets half of the copies.
+    """
+    release_time = f"{period_us.start} + number * {len(period_us) // release_count}"
+    other_tenant = f"'tenant-' || (number / 20 % {30 * scale - 1})"
     values = {
         "file_number": "number + 1",
         "session_id": "0",  # No real session is that long, and this one gets no archive.
-        "tenant": f"CASE WHEN number / 10 % 2 = 0 THEN '{TENANT}' ELSE 'tenant-' || (number / 20 % 29) END",
+        "tenant": f"CASE WHEN number / 10 % 2 = 0 THEN '{busiest_tenant}' ELSE {other_tenant} END",
         "file_id": "lower(hex(randomblob(16)))",
-        "satellite": "'sat-' || (abs(random()) % 600)",
+        "satellite": f"'sat-' || (abs(random()) % {600 * scale})",
         "accept_time": f"{release_time} - abs(random()) % 600000000",
         "release_time": release_time,
         "product": "'order-' || (number / 10)",
