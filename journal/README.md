@@ -162,6 +162,7 @@ Before [One ledger](one-ledger.md), the ledger consisted of files in the stores.
 ## Structure and reviews
 
 - [Separating flight, ground and testbed code](flight-separation.md)
+- [A manual of 24,000 words](manual.md)
 - [One mechanism for each job](one-mechanism.md)
 - [Unused code, and code for peers before 0.3.0](unused-code.md)
 - [Assumptions about Linux, SQLite, OpenSSL and S3](assumptions.md)

@@ -44,6 +44,25 @@ The first idea was to store what the released commit writes as fixtures. That ca
 and change times. CI therefore builds the released commit, which costs 18 core-minutes without a compiler cache, and kills it with
 transfers in progress. Deleting the watch index between the two versions makes that test fail.
 
+## The testbed's own executable
+
+`crossflow` still linked the testbed, so a ground node in production contained the emulated network and the baselines, and one configuration key turned them on.
+Now `crossflow-testbed` has them, and `crossflow` executes it for the testbed's seven commands. Their code sizes are 15.0 and 13.4 MB, and that of `crossflow-flight` is 6.2 MB.
+
+| Option for an emulated node | Result |
+| --- | --- |
+| `crossflow node` executes the testbed if its configuration has `[emulation]` or a baseline | No test or script changes, but a configuration key selects the program, and the file is parsed twice. Not built |
+| The emulator preloads the emulated network as a plugin | The real executable runs, but needs a plugin interface in production. Not built |
+| **`crossflow-testbed node`**, which is the same libraries with the hooks set | The launcher starts its own executable, as before. Two places in the system tests had to choose the executable |
+
+The cost is that an emulation does not run the very file that is deployed. The system tests without emulated links do. `spool adopt` also reads the configuration, so the testbed has that command too.
+
+## The packages under systemd
+
+The three packages were installed into an overlay of a Debian 12 machine, whose own systemd 252 ran as process 1 of new namespaces. A satellite, a station, a ground node and a delivery ran under the packaged units.
+These worked: a tenant's `send` and listing, a moving watch of another user's files, a reload, the restart after SIGKILL, `fleet set`, `rotate-key`, `fleet activate` of the flight package, a reinstallation, and a purge, which kept the state.
+The testbed ran from its package. An upgrade from the packages of 0.3.0 was not tried, and no test repeats this trial.
+
 ## Behavior in detail
 
 - In `testbed`, `emulator` and `simulator` run a `scenario` over a common `link_model`, `run_record` checks and scores the run, and `report` draws it.

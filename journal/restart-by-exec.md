@@ -32,5 +32,5 @@ A review compared a node before and after two restarts: the same ten descriptors
 
 1. The values of `fleet set` have their command's sequence number, so an adopted state directory with older ones gets the running ones. A node that starts without its volume has none; keep them beside the binding file too.
 2. `ground/releases/hang_monitor` still polls `/proc`. It needs a deadline for each operation of the delivery.
-3. The units were checked against systemd's source and manual, and by `systemd-analyze verify`, but have not run under systemd.
+3. The units have [run under systemd](flight-separation.md#the-packages-under-systemd) once, by hand. No test repeats that.
 4. Nothing reads the extended attribute of `mark_store_file()` any more. Delete it with the ledger.

@@ -76,6 +76,6 @@ The parent cannot be replaced, so it was read for anything that a later version 
 1. A hung volume still blocks a rollback. A thread in an uninterruptible wait keeps the child's sockets and locks.
 2. A confirmed version that later keeps its heartbeat but has no contact stays. The parent cannot tell that from an outage.
 3. Nothing prevents a version from migrating the spool during its trial. The previous one then has the fault `spool`, but takes the next activation. A release with a new format must delay the migration until it is confirmed.
-4. The example verifies no signature, and installs no library. The unit has run under its own system call filter, user and capability, but not under systemd.
+4. The example verifies no signature, and installs no library.
 5. An activation names no hash. If its upload has failed, it takes an earlier upload of that name, and its result has that hash.
 6. A leftover sidecar still describes a later file with the same size and modification time (a claim by file ID needs the hash before the submission), or any later file if the state volume was full at the crash.
