@@ -20,7 +20,7 @@ The guide's first fleet was a shell function that wrote five configurations. It 
 
 ## What remains
 
-1. Tests run the guide's commands, the backup and three recovery steps, and check links and the list of commands. No test compares a page's sample output with the product, or the keys of `configuration.md` with the parser.
+1. Tests run the guide's commands, the backup and three recovery steps, and check the links, the commands and the configuration's keys. No test compares a page's sample output with the product.
 2. The sections "Behavior in detail" got the manual's paragraphs unchanged, so some repeat their entry.
 3. "Against other routing modes" in `performance.md` precedes 0.3.0. `SEEDS=48 scripts/benchmark.sh simulated` repeats it.
 4. Upgrade the packages of 0.3.0 in [a scratch root](flight-separation.md#the-packages-under-systemd), and make that trial a test.

@@ -1,13 +1,16 @@
-"""The manual's links, its list of commands, and its procedure for recovering a file."""
+"""The manual's links, its lists of commands and keys, and its procedure for recovering a file."""
 
 import os
 import re
 import subprocess
 from pathlib import Path
+from typing import Any
 
 import pytest
 
 from local_fleet import BINARY, REPOSITORY, TENANT, LocalFleet, run_crossflow
+
+KEYS_ON_OTHER_PAGES = {"routing", "coding", "watches"}  # testbed.md and sending.md
 
 
 def read_anchors(page: Path) -> set[str]:
@@ -37,6 +40,27 @@ def test_command_reference_lists_every_command() -> None:
     assert "keys revoke" in commands
     reference = (REPOSITORY / "docs/cli.md").read_text()
     assert [command for command in commands if f"`{command}`" not in reference] == []
+
+
+@pytest.mark.parametrize(
+    "heading",
+    ["Top level", "[keys]", "[[ports]]", "[backhaul]", "[[contacts]]", "[[tenants]]", "[store]", "[api]",
+     "[operations]", "[log]", "[[watch]]"],
+)
+def test_configuration_reference_has_the_keys_of_the_parser(fleet: LocalFleet, heading: str) -> None:
+    table: dict[str, Any] = {"misspelled_key": 1}
+    settings = table if heading == "Top level" else {heading.strip("[]"): [table] if "[[" in heading else table}
+    node = fleet.add_node("node", "ground" if heading in ("[store]", "[backhaul]") else "satellite")
+    node.settings |= settings
+    error = run_crossflow("node", "--check", "--config", node.write_configuration(), exit_code=2).stderr
+    parser_keys = set(error.split("the keys of this table are ")[1].strip().split(", "))
+
+    sections = re.split(r"^## `?(.*?)`?$", (REPOSITORY / "docs/configuration.md").read_text(), flags=re.MULTILINE)
+    section = sections[sections.index(heading) + 1]
+    table_names = {name.strip("[]") for name in sections[1::2]}
+    assert parser_keys - set(re.findall(r"`(\w+)`", section)) - table_names - KEYS_ON_OTHER_PAGES == set()
+    first_cells = " ".join(re.findall(r"^\| (`.*?) \|", section, re.MULTILINE))
+    assert set(re.findall(r"`(\w+)`", first_cells)) - parser_keys == set()
 
 
 @pytest.mark.parametrize("size_bytes", [100, 100_000], ids=["inline_content", "content_file"])
