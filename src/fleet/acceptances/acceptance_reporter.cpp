@@ -144,7 +144,9 @@ void AcceptanceReporter::poll(TimePoint now) {
     batch_->set_recorder_index(batch_->recorder_index() + 1);
   }
   batch_->set_unreported_count(unreported_keys_.size());
-  batch_->set_is_complete(has_ended_inventory_ && unreported_keys_.empty());
+  batch_->clear_complete_time_ms();
+  if (has_ended_inventory_ && unreported_keys_.empty())
+    batch_->set_complete_time_ms(to_unix_milliseconds(inputs_.to_wall_time(now)));
   add_progress();
   acceptances::SignedBatch message;
   message.set_batch(batch_->SerializeAsString());

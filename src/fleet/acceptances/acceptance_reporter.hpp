@@ -26,6 +26,7 @@ class AcceptanceReporter final : public OperationsEndpoint {
     std::function<bool()> is_spool_loaded;
     std::function<Rate(std::size_t flow_index)> get_tenant_share;
     std::function<Rate()> get_link_capacity;
+    std::function<WallTime(TimePoint)> to_wall_time;
   };
 
   /// The referenced objects must outlive the reporter, and must not be polled after its end.

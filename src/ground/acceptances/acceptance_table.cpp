@@ -106,14 +106,19 @@ std::size_t add_batch_writes(Statements& statements, const SatelliteBatch& recei
         {"INSERT INTO satellite_reports VALUES ($1, 0, 0, 0, 0, 0, $2, 0, 0, 0) ON CONFLICT DO NOTHING",
          {received.satellite, progress}});
   }
+  // received.time is too late after retransmissions, and the satellite's clock may be fast.
+  const std::int64_t complete_time =
+      batch.has_complete_time_ms() ? std::clamp<std::int64_t>(1000 * std::min(batch.complete_time_ms(), kMaxTimeMs), 1,
+                                                              std::max<std::int64_t>(1, to_microseconds(received.time)))
+                                   : 0;
   // Another node may have recorded this batch, or a later one, since the reads.
   statements.push_back(
       {"UPDATE satellite_reports SET stream_id = $2, batch_number = $3, report_time = $4, unreported_count = $5,"
-       " progress = $6, complete_time = CASE $7 WHEN 1 THEN $4 ELSE complete_time END, is_silent = 0"
+       " progress = $6, complete_time = COALESCE(NULLIF($7, 0), complete_time), is_silent = 0"
        " WHERE satellite = $1 AND CASE WHEN stream_id = $2 THEN batch_number IN ($3 - 1, $3)"
        " ELSE $3 = 1 AND stream_id = $8 END",
        {received.satellite, batch.stream_id(), batch.number(), to_microseconds(received.time),
-        std::min<std::uint64_t>(batch.unreported_count(), INT32_MAX), progress, batch.is_complete(),
+        std::min<std::uint64_t>(batch.unreported_count(), INT32_MAX), progress, complete_time,
         batch.previous_stream_id()}});
   const std::size_t update_index = statements.size() - 1;
   for (const SqlRow& entry : entries) {

@@ -14,6 +14,13 @@ tl::unexpected<Error> make_recovery_error(const Database& database) {
                     database.get_name());
 }
 
+/// A catalog that is lost or empty is unavailable: callers take NotFound for the absence of a release.
+Result<StatementResults> read_catalog(Database& database, const Statements& statements) {
+  Result<StatementResults> results = database.run_read(statements);
+  if (!results && results.error().code == ErrorCode::NotFound) results.error().code = ErrorCode::Unavailable;
+  return results;
+}
+
 /// The path of an original ends with its name or its attempt's ID.
 bool is_copy_path(const ListedRelease& release) {
   const LedgerRecord& record = release.record;
@@ -109,7 +116,7 @@ Result<> StoreSet::remove_release(const ListedRelease& release) {
 Result<CatalogReader> CatalogReader::open(Database& database, StoreSet& stores, const StoreLocations& locations) {
   ASSIGN_OR_RETURN(
       const StatementResults results,
-      database.run_read({{kReadState}, {"SELECT store_id, location, lineage_id, state FROM stores ORDER BY 1"}}));
+      read_catalog(database, {{kReadState}, {"SELECT store_id, location, lineage_id, state FROM stores ORDER BY 1"}}));
   if (results[0].rows.empty() || results[0].rows[0][1] == 0 || results[1].rows.empty())
     return make_recovery_error(database);
   CatalogReader reader(database, stores);
@@ -131,7 +138,7 @@ Result<BlobStore*> CatalogReader::get_first_store() const {
 
 Result<StatementResults> CatalogReader::run_read(Statements statements) const {
   statements.push_back({kReadState});
-  ASSIGN_OR_RETURN(StatementResults results, database_->run_read(statements));
+  ASSIGN_OR_RETURN(StatementResults results, read_catalog(*database_, statements));
   if (results.back().rows != std::vector<SqlRow>{SqlRow{epoch_, 1}}) return make_recovery_error(*database_);
   results.pop_back();
   return results;

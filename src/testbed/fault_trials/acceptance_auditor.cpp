@@ -34,7 +34,7 @@ AcceptanceAuditor::CatalogView AcceptanceAuditor::read_catalog() const {
        {"SELECT tenant, file_id, COALESCE(NULLIF(reason, ''), outcome), outcome = 'cancel' AND satellite <> '' FROM "
         "files"
         " ORDER BY file_number"},
-       {"SELECT satellite, stream_id, batch_number, complete_time = report_time FROM satellite_reports"}});
+       {"SELECT satellite, stream_id, batch_number, unreported_count, complete_time FROM satellite_reports"}});
   if (!results || (*results)[0].rows.empty()) return {};
   CatalogView view{.history_id = "#" + (*results)[0].rows[0][0].get_text(), .reports = (*results)[3].rows};
   for (const SqlRow& row : (*results)[1].rows)
@@ -79,7 +79,8 @@ void AcceptanceAuditor::poll() {
     std::erase_if(sample.files, [&](const auto& entry) { return !files.contains(entry.first); });
     // The batch after the next one starts after the sample.
     const bool is_same_stream = report[1] == sample.stream_id && report[2].get_integer() >= sample.batch_number;
-    if (is_same_stream && (report[2].get_integer() < sample.batch_number + 2 || report[3] == 0)) continue;
+    const bool is_complete = report[3] == 0 && report[4] != sample.complete_time;
+    if (is_same_stream && (report[2].get_integer() < sample.batch_number + 2 || !is_complete)) continue;
     for (const auto& [key, state] : sample.files) {
       if (!is_same_stream) break;
       ++context_.record.counts["acceptances_checked"];
@@ -88,7 +89,7 @@ void AcceptanceAuditor::poll() {
             Promise::NoLoss, fmt::format("the catalog claims all files of {}, but lacks {}", satellite, key.file_id));
       }
     }
-    sample = {report[1].get_integer(), report[2].get_integer(), std::move(files)};
+    sample = {report[1].get_integer(), report[2].get_integer(), report[4].get_integer(), std::move(files)};
   }
   if (declaration_time_s_.value_or(INFINITY) > context_.simulation.get_time_s() || view.rows.empty()) return;
   declaration_time_s_.reset();

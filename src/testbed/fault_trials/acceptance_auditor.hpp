@@ -20,6 +20,7 @@ class AcceptanceAuditor {
   struct Sample {
     std::int64_t stream_id = 0;
     std::int64_t batch_number = 0;
+    std::int64_t complete_time = 0;
     std::map<FileKey, TransferState> files;
   };
   struct CatalogView;
