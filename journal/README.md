@@ -168,4 +168,6 @@ Before [One ledger](one-ledger.md), the ledger consisted of files in the stores.
 - [Assumptions about Linux, SQLite, OpenSSL and S3](assumptions.md)
 - [The manual's caveats of a wrong result or a loss](caveats.md)
 - [Independent promise check](promise-check.md)
+- [The promises, and what checks each](promises.md)
+- [The audit of a whole deployment](audit.md)
 - [Review of the open gaps, the checkers and the newest code](final-review.md)
