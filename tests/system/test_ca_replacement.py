@@ -1,6 +1,7 @@
 """`keys rotate-ca` on real processes. Each node keeps the ca.crt of its launch, as it does in orbit."""
 
 import json
+import re
 import shutil
 import signal
 import threading
@@ -12,6 +13,7 @@ from local_fleet import LAST_RELEASE_BINARY, TENANT, create_fleet, link_nodes, r
 from test_keys import read_files
 from test_operations_problems import open_page, read_problems
 from test_rolling_upgrade import send_until_stopped
+from test_stream_encryption import read_public_keys
 from test_telemetry import read_stored_telemetry
 
 
@@ -35,6 +37,10 @@ def run_steps(operator, *steps):
 
 def get_step(node):
     return node.send_request("GET", "/v1/fleet").json["ca_step"]
+
+
+def list_installation_lines(fleet, name):
+    return re.findall("Installation-Key:.*", (fleet.directory / "keys" / name).read_text())
 
 
 def verify_releases(fleet, ca_name, exit_code=0):
@@ -304,6 +310,32 @@ def test_ground_node_without_its_state_keeps_a_waiting_command_of_the_new_ca(fle
     fleet.nodes["station"].start()
     source.start()
     wait_until(lambda: operator.get_command(command_id)["state"] == "succeeded")
+
+
+def test_retirement_replaces_the_stream_keys_and_the_installation_key(fleet):
+    fleet.add_chain()
+    operator = start_fleet(fleet)
+    wait_until(lambda: read_public_keys(fleet))
+    old_keys = read_public_keys(fleet)
+    run_steps(operator, "stage", "switch")
+    assert read_public_keys(fleet) == old_keys
+    run_steps(operator, "retire", "retire")
+    daily_key, reserve_key = old_keys[2:34], old_keys[-32:]
+    wait_until(lambda: daily_key not in read_public_keys(fleet) and reserve_key not in read_public_keys(fleet))
+    [old_line] = list_installation_lines(fleet, "previous-ca.key")
+    new_lines = list_installation_lines(fleet, "ca.key")
+    assert len(new_lines) == 2 and new_lines[-1] != old_line
+    assert list_installation_lines(fleet, "ground.key")[-1] in new_lines
+    assert len(list_installation_lines(fleet, "ca.crt")) == 2
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no command changes the ca.crt of a launched satellite")
+def test_satellite_without_its_state_encrypts_for_no_key_of_the_retired_ca(fleet):
+    source = fleet.add_chain()
+    run_steps(start_fleet(fleet), "stage", "switch", "retire")
+    wait_until(lambda: get_step(source) == "retired")
+    certificate_text = (fleet.directory / source.settings["keys"]["ca_certificate"]).read_text()
+    assert re.findall("Installation-Key:.*", certificate_text)[-1] != list_installation_lines(fleet, "ca.crt")[0]
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the state directory records the retirement")

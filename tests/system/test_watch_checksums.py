@@ -111,7 +111,7 @@ def start_watch_with_marker(fleet, *names):
     return source, directory
 
 
-@pytest.mark.parametrize("write_number", [1, 2, 3])
+@pytest.mark.parametrize("write_number", [1, 2, 3, 4, 5])
 def test_marker_follows_its_file_after_a_crash_at_any_record(fleet, write_number):
     source, directory = start_watch_with_marker(fleet, "first")
     with kill_at_record_write(fleet, source, write_number):
@@ -120,7 +120,6 @@ def test_marker_follows_its_file_after_a_crash_at_any_record(fleet, write_number
     assert os.listdir(directory) == []
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the file ID is recorded only after the acceptance")
 def test_repeated_copy_keeps_its_id_after_a_crash_before_its_record(fleet):
     source, directory = start_watch_with_marker(fleet, "first", "second")
     with kill_at_record_write(fleet, source, 2):
@@ -131,12 +130,11 @@ def test_repeated_copy_keeps_its_id_after_a_crash_before_its_record(fleet):
     assert list_names(source, directory) == ["SHA256SUMS", "first", "second"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a record does not identify its marker")
 def test_equal_marker_waits_after_a_crash_before_the_removal_of_the_records(fleet):
     source, directory = start_watch_with_marker(fleet, "first", "second")
     (directory / "first").write_text("pixels")
     wait_for_watch(source, directory)
-    with kill_at_record_write(fleet, source, 3):
+    with kill_at_record_write(fleet, source, 4):
         (directory / "second").write_text("pixels")
     if os.listdir(directory):
         pytest.fail("the crash has preceded the removal of the marker")

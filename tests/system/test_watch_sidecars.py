@@ -118,7 +118,6 @@ def test_sidecar_can_be_an_equal_copy_of_a_removed_one_and_outlasts_an_unfinishe
     assert sorted(transfer["size_bytes"] for transfer in list_transfers(source)) == [2, 3]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a sidecar's claim has no hash of its file")
 def test_sidecar_describes_no_later_version_with_the_same_size_and_time(fleet):
     source, directory = start_watch(fleet, sidecar=".json")
     (directory / "scene.json").write_text("{}")
@@ -126,3 +125,6 @@ def test_sidecar_describes_no_later_version_with_the_same_size_and_time(fleet):
         write_and_rename(directory / "scene", contents, modification_time_ns=10**18)
         wait_for_watch(source, directory)
     assert len(list_transfers(source)) == 1
+    assert "has described an earlier file" in wait_for_entries(source, "waiting", ["scene"])["scene"]
+    (directory / "scene.json").write_text('{"priority": "bulk"}')
+    wait_for_names(source, 2)

@@ -3,7 +3,9 @@
 #include <algorithm>
 #include <sstream>
 
+#include "base/crypto/key_update.hpp"
 #include "base/crypto/secure_random.hpp"
+#include "base/crypto/sha256.hpp"
 
 namespace crossflow {
 namespace {
@@ -41,6 +43,14 @@ std::string InstallationKeys::format_private_lines() const {
 InstallationKeys generate_installation_key() {
   StreamPrivateKey private_key{};
   fill_secure_random(private_key);
+  const StreamPublicKey public_key = derive_public_key(private_key);
+  return {public_key, {{public_key, private_key}}};
+}
+
+InstallationKeys derive_installation_key(std::string_view ca_private_key_pem) {
+  StreamPrivateKey private_key{};
+  const std::string_view pem = ca_private_key_pem.substr(0, ca_private_key_pem.find(kLabel));
+  expand_label(compute_sha256(as_byte_view(pem)), "installation key", private_key);
   const StreamPublicKey public_key = derive_public_key(private_key);
   return {public_key, {{public_key, private_key}}};
 }

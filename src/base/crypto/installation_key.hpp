@@ -22,6 +22,8 @@ struct InstallationKeys {
 };
 
 InstallationKeys generate_installation_key();
+/// Returns the same key for the same CA key, so that an interrupted command can be repeated.
+InstallationKeys derive_installation_key(std::string_view ca_private_key_pem);
 /// Fails with InvalidArgument if a line is malformed, or if both files have lines and none of them match.
 Result<InstallationKeys> parse_installation_keys(const std::string& ca_certificate_pem,
                                                  const std::string& private_key_pem);

@@ -285,11 +285,11 @@ Result<> KeyDirectory::record_revocation(const NodeIdentity& identity, WallTime 
   return append_line(file, text, format_revocation(identity, now));
 }
 
-Result<bool> KeyDirectory::replace_installation_key(const std::set<NodeId>& revoked_ids) const {
+Result<> KeyDirectory::replace_installation_key(const std::set<NodeId>& revoked_ids, bool is_retirement) const {
   const CredentialFiles authority_files = get_credential_files(directory_, kAuthorityName);
   std::vector<path> private_files{authority_files.private_key};
   ASSIGN_OR_RETURN(const std::vector<IssuedKey> issued, list_issued_keys(directory_));
-  bool is_key_exposed = false;
+  bool is_key_exposed = is_retirement;
   for (const auto& [subject, is_revoked, certificate] : issued) {
     if (authority_.get_key_suffix(subject).empty()) continue;
     is_key_exposed |= revoked_ids.contains(subject.identity.id);
@@ -300,15 +300,19 @@ Result<bool> KeyDirectory::replace_installation_key(const std::set<NodeId>& revo
     if (credentials && (*credentials)->get_identity().id == subject.identity.id)
       private_files.push_back(files.private_key);
   }
-  if (!is_key_exposed) return false;
-  const InstallationKeys key = generate_installation_key();
+  if (!is_key_exposed) return {};
+  const InstallationKeys key =
+      is_retirement ? derive_installation_key(authority_.get_private_key_pem()) : generate_installation_key();
   for (const path& file : private_files) {
     ASSIGN_OR_RETURN(const std::string text, read_private_key_file(file));
     RETURN_IF_ERROR(append_line(file, text, key.format_private_lines()));
   }
   ASSIGN_OR_RETURN(const std::string text, read_certificate_file(authority_files.certificate));
   RETURN_IF_ERROR(append_line(authority_files.certificate, text, key.format_public_line()));
-  return true;
+  fmt::print(stderr,
+             "crossflow: note: ca.crt has a new installation key; before a satellite gets that file, install "
+             "each ground node's updated NAME.key, or append the last line of ca.key to its key\n");
+  return {};
 }
 
 }  // namespace crossflow

@@ -60,9 +60,9 @@ class KeyDirectory {
   [[nodiscard]] const CertificateAuthority& get_authority() const { return authority_; }
   /// Appends to ca.crt, so that a node that is installed later knows the revocation before its first link.
   Result<> record_revocation(const NodeIdentity& identity, WallTime now) const;
-  /// If one of `revoked_ids` has the installation key, appends a new one to the CA's files and to the keys of the other
-  /// unrevoked ground nodes, and returns true. Open the directory again before issuing a key.
-  Result<bool> replace_installation_key(const std::set<NodeId>& revoked_ids) const;
+  /// At a CA's retirement, or if one of `revoked_ids` has the installation key, appends a new one to the CA's files and
+  /// to the keys of the other unrevoked ground nodes, and prints a note. Open the directory again before issuing a key.
+  Result<> replace_installation_key(const std::set<NodeId>& revoked_ids, bool is_retirement = false) const;
 
  private:
   KeyDirectory(std::filesystem::path directory, CertificateAuthority authority, Durability durability);

@@ -232,8 +232,7 @@ Result<> publish_revocations(const FleetOptions& options, std::span<const std::s
   }
   RETURN_IF_ERROR(affected);
 
-  const Result<bool> is_key_replaced =
-      keys.replace_installation_key(ground_ids);  // An error must not stop the records.
+  const Result<> key_replacement = keys.replace_installation_key(ground_ids);  // An error must not stop the records.
   const WallTime revocation_time = get_fleet_time(fetch_report(client).value_or(report));
   for (const auto& [id, name] : revoked_names) {
     // A ground node whose clock was ahead has dated its releases in the future.
@@ -245,12 +244,7 @@ Result<> publish_revocations(const FleetOptions& options, std::span<const std::s
   fmt::print(
       stderr,
       "crossflow: note: ca.crt now lists this; give the new file to tenants and to each node that you install\n");
-  RETURN_IF_ERROR(is_key_replaced);
-  if (*is_key_replaced) {
-    fmt::print(stderr,
-               "crossflow: note: ca.crt has a new installation key; before a satellite gets that file, install "
-               "each ground node's updated NAME.key, or append the last line of ca.key to its key\n");
-  }
+  RETURN_IF_ERROR(key_replacement);
   printer.add_kept_settings(*affected);
   if (plan_signer_id && revoked_names.contains(*plan_signer_id)) {
     fmt::print(

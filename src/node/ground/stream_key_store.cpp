@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "base/crypto/authority_chain.hpp"
 #include "base/crypto/credentials.hpp"
 #include "base/crypto/sha256.hpp"
 #include "base/file_system/file_system.hpp"
@@ -134,9 +135,16 @@ Result<> StreamKeyStore::save_file() {
 }
 
 Result<> StreamKeyStore::refresh_keys(TimePoint now, WallTime wall_time) {
+  const std::shared_ptr<const AuthorityChain> chain = credentials_.get_authorities();
+  if (const std::uint32_t count = chain ? chain->retired_count : 0; std::exchange(retired_ca_count_, count) != count) {
+    // The retired CA may have certified the ring's signer, so the ring counts only after another verification.
+    is_row_current_ = false;
+    ring_.clear_retired_ca_count();
+  }
   RETURN_IF_ERROR(read_ring(now));
   Ring ring = ring_;
-  const bool has_revocation = exclude_revoked_holders(ring);
+  // A thief of the retired CA's key can have joined as a ground node, which no revocation names.
+  const bool has_revocation = exclude_revoked_holders(ring) || ring.retired_ca_count() < retired_ca_count_;
   update_membership(ring);
 
   auto rotation_times = earliest_rotation_times_;
@@ -181,6 +189,7 @@ Result<> StreamKeyStore::read_ring(TimePoint now) {
 
 Result<> StreamKeyStore::write_ring(Ring ring, TimePoint now) {
   ring.set_version(std::max(ring.version(), ring.version() + 1));
+  ring.set_retired_ca_count(retired_ca_count_);
   const Bytes message =
       encode_protobuf(sign_body(credentials_, SignaturePurpose::StreamKeyRing, encode_protobuf(ring)));
   Bytes row = to_bytes(compute_sha256(message));

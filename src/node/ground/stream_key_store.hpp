@@ -61,6 +61,7 @@ class StreamKeyStore {
   key_ring::Ring ring_;  // The newest valid one. It replaces a row that is damaged, forged or older.
   Bytes row_;            // As last read or written.
   bool is_row_current_ = false;
+  std::uint32_t retired_ca_count_ = 0;
   TimePoint change_time_;
   StreamPrivateKey wrapping_key_{};
   key_ring::Signed public_wrapping_key_;

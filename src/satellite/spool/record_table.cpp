@@ -72,18 +72,27 @@ std::uint64_t RecordTable::count_evictable_bytes(const std::string& tenant, std:
 
 std::vector<SpoolRecord> RecordTable::select_evicted_files(const std::string& tenant, std::uint8_t priority,
                                                            std::uint64_t byte_count,
-                                                           std::optional<std::int64_t> held_sequence) const {
+                                                           std::optional<std::int64_t> held_sequence,
+                                                           std::uint64_t deferred_bytes) const {
   const std::lock_guard lock(mutex_);
   std::vector<const SpoolRecord*> candidates;
+  std::vector<const SpoolRecord*> deferred_records;
   std::uint64_t freed_bytes = 0;
   const auto end = evictable_files_.lower_bound({tenant, priority});
   for (auto files = evictable_files_.lower_bound({tenant, 0}); files != end; ++files) {
     for (const auto& [is_started, sequence] : files->second.order) {
       if (freed_bytes >= byte_count) break;
       const SpoolRecord& record = records_.at(sequence).record;
-      if (!held_sequence || (sequence > *held_sequence && record.handle.content_file != 0 && !record.is_clone))
+      if (held_sequence && (sequence <= *held_sequence || record.handle.content_file == 0 || record.is_clone)) continue;
+      if (deferred_bytes > 0) {
+        deferred_bytes -= std::min(deferred_bytes, deferred_records.emplace_back(&record)->size);
+      } else {
         freed_bytes += candidates.emplace_back(&record)->size;
+      }
     }
+  }
+  for (const SpoolRecord* record : deferred_records) {
+    if (freed_bytes < byte_count) freed_bytes += candidates.emplace_back(record)->size;
   }
   std::vector<SpoolRecord> selected;
   if (freed_bytes < byte_count) return selected;

@@ -39,10 +39,12 @@ class RecordTable {
   [[nodiscard]] std::uint64_t count_evictable_bytes(const std::string& tenant, std::uint8_t priority) const;
   /// Returns such files that together have `byte_count` bytes and of which none is superfluous, or none at all. It
   /// prefers the lowest priority, then files that have not started, then the oldest. With `held_sequence`, it omits the
-  /// files whose deletion may free no block of the volume: packed ones, clones, and those up to that sequence.
+  /// files whose deletion may free no block of the volume: packed ones, clones, and those up to that sequence. The
+  /// first files that together have `deferred_bytes` come last.
   [[nodiscard]] std::vector<SpoolRecord> select_evicted_files(const std::string& tenant, std::uint8_t priority,
                                                               std::uint64_t byte_count,
-                                                              std::optional<std::int64_t> held_sequence) const;
+                                                              std::optional<std::int64_t> held_sequence,
+                                                              std::uint64_t deferred_bytes) const;
   /// Returns an index that restores the table.
   [[nodiscard]] Bytes encode_index() const;
 

@@ -253,7 +253,10 @@ class DiskSpool final : public Spool, private UploadTarget, private MigrationTar
                                     std::optional<std::int64_t> held_sequence = {}) {
     std::vector<SpoolUpdate> updates;
     std::uint64_t evicted_bytes = 0;
-    for (SpoolRecord& record : table_.select_evicted_files(tenant, right.priority, byte_count, held_sequence)) {
+    // The running uploads of a lower priority can evict only the first files.
+    const std::uint64_t deferred_bytes = space_.count_lower_overdrafts(tenant, right.priority);
+    for (SpoolRecord& record :
+         table_.select_evicted_files(tenant, right.priority, byte_count, held_sequence, deferred_bytes)) {
       record.status.discard_content(CancellationReason::Evicted);
       record.status.update_time = right.time;
       updates.push_back({record.key, record.status, record.handle.sequence});

@@ -120,6 +120,21 @@ void SpoolSpace::end_overdraft(const std::string& tenant, std::uint64_t overdraf
                  subtract_saturating(get_bytes(overdrafts_, tenant), get_bytes(granted_overdrafts_, tenant)));
 }
 
+void SpoolSpace::change_priority_overdraft(const std::string& tenant, std::uint8_t priority, std::int64_t byte_count) {
+  if (byte_count == 0) return;
+  const std::lock_guard lock(mutex_);
+  if ((priority_overdrafts_[{tenant, priority}] += byte_count) == 0) priority_overdrafts_.erase({tenant, priority});
+}
+
+std::uint64_t SpoolSpace::count_lower_overdrafts(const std::string& tenant, std::uint8_t priority) const {
+  const std::lock_guard lock(mutex_);
+  std::uint64_t byte_count = 0;
+  for (const auto& [key, overdraft_bytes] : priority_overdrafts_) {
+    if (key.first == tenant && key.second < priority) byte_count += overdraft_bytes;
+  }
+  return byte_count;
+}
+
 void SpoolSpace::erase_resolved_refusals() {
   std::erase_if(refusals_, [this](const auto& entry) {
     const auto& [tenant, amount] = entry;

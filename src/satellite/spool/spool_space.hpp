@@ -30,6 +30,9 @@ class SpoolSpace {
   [[nodiscard]] std::uint64_t count_missing_bytes(const std::string& tenant, std::uint64_t overdraft_bytes) const;
   /// Call it once for each overdraft, after its evictions or after the release of its upload.
   void end_overdraft(const std::string& tenant, std::uint64_t overdraft_bytes);
+  /// Adds `byte_count`, which may be negative, to the overdrafts of the tenant's running uploads with `priority`.
+  void change_priority_overdraft(const std::string& tenant, std::uint8_t priority, std::int64_t byte_count);
+  [[nodiscard]] std::uint64_t count_lower_overdrafts(const std::string& tenant, std::uint8_t priority) const;
   /// See Spool::reserve_memory().
   Result<std::shared_ptr<void>> reserve_memory(const std::string& tenant, std::uint64_t byte_count);
   /// Counts what is already accepted, whatever the limits are now.
@@ -64,8 +67,9 @@ class SpoolSpace {
   std::map<std::string, Amount> tenants_;
   TenantQuotas quotas_;
   TenantQuotas reserves_;
-  TenantQuotas granted_overdrafts_;         // Of the running uploads, without zeros.
-  TenantQuotas overdrafts_;                 // The part of those that is not repaid. None exceeds its tenant's bytes.
+  TenantQuotas granted_overdrafts_;  // Of the running uploads, without zeros.
+  TenantQuotas overdrafts_;          // The part of those that is not repaid. None exceeds its tenant's bytes.
+  std::map<std::pair<std::string, std::uint8_t>, std::int64_t> priority_overdrafts_;  // Without zeros.
   std::map<std::string, Amount> refusals_;  // Each tenant's latest refused file, until it would fit.
   std::map<std::string, std::uint64_t> volume_refusals_;
   std::uint64_t volume_capacity_bytes_ = UINT64_MAX;

@@ -23,13 +23,15 @@ class UploadWriter final : public SpoolWriter {
         reserved_bytes_(declared_size.value_or(0)),
         replaced_bytes_(replaced_bytes),
         right_(right),
-        overdraft_bytes_(overdraft_bytes),
         is_size_known_(declared_size.has_value()),
-        memory_bytes_(estimate_upload_memory_bytes(declared_size)) {}
+        memory_bytes_(estimate_upload_memory_bytes(declared_size)) {
+    add_overdraft(overdraft_bytes);
+  }
   ~UploadWriter() override {
     if (content_file_ != 0) spool_.packs.set_upload_file(content_file_, nullptr);
     spool_.volume.release_bytes(unwritten_bytes_);
     spool_.space.release_amount(tenant_, {.memory_bytes = memory_bytes_});
+    spool_.space.change_priority_overdraft(tenant_, right_.priority, -static_cast<std::int64_t>(overdraft_bytes_));
     if (is_committed_) return;
     // If this fails, the next start removes the file.
     if (content_file_ != 0 && spool_.file_system.remove_path(get_partial_path())) spool_.volume.refill_reserve();
@@ -111,6 +113,11 @@ class UploadWriter final : public SpoolWriter {
   [[nodiscard]] std::uint64_t get_size() const { return written_bytes_ + buffer_.size(); }
   [[nodiscard]] std::string get_partial_path() const { return spool_.packs.get_path(content_file_, kPartialSuffix); }
 
+  void add_overdraft(std::uint64_t byte_count) {
+    overdraft_bytes_ += byte_count;
+    spool_.space.change_priority_overdraft(tenant_, right_.priority, static_cast<std::int64_t>(byte_count));
+  }
+
   bool prepare_move(ImportableFile& file) {
     if (const std::optional<std::string> path = file.prepare_move(spool_.packs.get_directory()))
       file_ = spool_.file_system.open_file(*path, OpenMode::Read).value_or(nullptr);
@@ -148,7 +155,7 @@ class UploadWriter final : public SpoolWriter {
     ASSIGN_OR_RETURN(const std::uint64_t overdraft_bytes,
                      spool_.space.reserve_amount(tenant_, {.bytes = count}, reserved_bytes_, replaced_bytes_,
                                                  spool_.target.count_evictable_bytes(tenant_, right_)));
-    overdraft_bytes_ += overdraft_bytes;
+    add_overdraft(overdraft_bytes);
     reserved_bytes_ += count;
     return {};
   }
@@ -196,7 +203,7 @@ class UploadWriter final : public SpoolWriter {
   std::optional<std::int64_t> replaced_sequence_;
   const std::uint64_t replaced_bytes_;
   const EvictionRight right_;
-  std::uint64_t overdraft_bytes_;
+  std::uint64_t overdraft_bytes_ = 0;
   const bool is_size_known_;
   const std::uint64_t memory_bytes_;
   std::uint64_t unwritten_bytes_ = 0;  ///< Reserved on the volume.

@@ -38,6 +38,10 @@ bool is_within_ignored_entry(const WatchSettings& settings, std::string_view nam
   return is_match;
 }
 
+std::string format_fingerprint(const Digest& fingerprint) {
+  return to_hex(fingerprint).substr(0, kWatchedFileIdLength);
+}
+
 Digest compute_record_key(const ChecksumLine& file) {
   return compute_sha256(as_byte_view(to_hex(file.hash) + file.name));
 }
@@ -69,6 +73,10 @@ Result<> ChecksumMarkers::load_marker(const std::string& name) {
     marker.files.push_back({file_name, hash});
     listings_.emplace(file_name, Listing{name, hash});
   }
+  // A crash has followed the submission of another marker of this name, so the records of the files are that marker's.
+  if (const Bytes* const value = records_.mark_fingerprint(compute_record_key({name}));
+      has_record({name}) && as_string_view(*value).substr(1) != format_fingerprint(marker.fingerprint))
+    erase_records(name, marker.files);
   markers_.emplace(name, std::move(marker));
   return {};
 }
@@ -102,35 +110,34 @@ std::vector<ChecksumMarkers::Listing> ChecksumMarkers::list_listings(const std::
   return listings;
 }
 
-void ChecksumMarkers::start_submission(const std::string& name) {
-  for (const Listing& listing : list_listings(name)) {
-    if (has_record({name, listing.hash})) continue;
-    set_record({name, listing.hash}, Record::Started);
-    needs_sync_ = true;
-  }
+void ChecksumMarkers::start_submission(const std::string& name, const SentVersion& version) {
+  if (const ChecksumMarker* const marker = find_marker(name); marker != nullptr && settings_.removes_files)
+    set_record({name}, Record::Started, format_fingerprint(marker->fingerprint));
+  const ChecksumLine file{name, version.content_hash};
+  if (std::ranges::count(list_listings(name), file.hash, &Listing::hash) > 0 && get_record(file) != Record::Accepted)
+    set_record(file, Record::Started, version.file_id);
 }
 
-void ChecksumMarkers::sync_records() {
-  if (std::exchange(needs_sync_, false)) log_index_error(records_.sync_entries());
+void ChecksumMarkers::record_acceptance(const std::string& name, const SentVersion& version) {
+  if (std::ranges::count(list_listings(name), version.content_hash, &Listing::hash) > 0)
+    set_record({name, version.content_hash}, Record::Accepted, version.file_id);
 }
 
-void ChecksumMarkers::end_submission(const std::string& name, const std::optional<SentVersion>& accepted_version) {
-  for (const Listing& listing : list_listings(name)) {
-    // An accepted file may be gone, so its record must not pass through None, which a crash could leave.
-    if (accepted_version && listing.hash == accepted_version->content_hash) {
-      set_record({name, listing.hash}, Record::Accepted, accepted_version->file_id);
-    } else if (get_record({name, listing.hash}) == Record::Started) {
-      set_record({name, listing.hash}, Record::None);
-    }
-  }
+void ChecksumMarkers::cancel_submission(const std::string& name, const SentVersion& version) {
+  const ChecksumLine file{name, version.content_hash};
+  if (get_record(file) == Record::Started) set_record(file, Record::None, version.file_id);
+  erase_marker_record(name);
 }
 
-std::vector<std::string> ChecksumMarkers::list_accepted_ids(const std::string& name) {
+void ChecksumMarkers::erase_marker_record(const std::string& name) {
+  if (has_record({name})) set_record({name}, Record::None);
+}
+
+std::vector<std::string> ChecksumMarkers::list_submitted_ids(const std::string& name) {
   std::vector<std::string> file_ids;
   for (const Listing& listing : list_listings(name)) {
     const Bytes* const value = records_.mark_fingerprint(compute_record_key({name, listing.hash}));
-    if (value != nullptr && static_cast<Record>(value->front()) == Record::Accepted)
-      file_ids.emplace_back(value->begin() + 1, value->end());
+    if (value != nullptr && value->back() != 0) file_ids.emplace_back(value->begin() + 1, value->end());
   }
   return file_ids;
 }
@@ -140,10 +147,11 @@ bool ChecksumMarkers::has_record(const ChecksumLine& file) { return get_record(f
 void ChecksumMarkers::erase_records(const std::string& marker_name, const std::vector<ChecksumLine>& files) {
   const auto is_this_marker = [&](const Listing& listing) { return listing.marker_name == marker_name; };
   for (const ChecksumLine& file : files) {
-    if (has_record(file) && std::ranges::all_of(list_listings(file.name), is_this_marker))
+    if (records_.mark_fingerprint(compute_record_key(file)) != nullptr &&
+        std::ranges::all_of(list_listings(file.name), is_this_marker))
       set_record(file, Record::None);
   }
-  if (settings_.removes_files) erase_marker(marker_name);
+  erase_marker_record(marker_name);
 }
 
 void ChecksumMarkers::sweep_records() {

@@ -4,6 +4,7 @@
 #include "satellite/watch/checksum_format.hpp"
 #include "satellite/watch/file_ids.hpp"
 #include "satellite/watch/fingerprint_index.hpp"
+#include "satellite/watch/sent_files.hpp"
 #include "satellite/watch/watch_settings.hpp"
 
 namespace crossflow {
@@ -23,7 +24,8 @@ class ChecksumMarkers {
     Digest hash{};
   };
 
-  /// The state of a record, and the file ID of an accepted file.
+  /// The state of a record, and the file ID. A marker has one under the hash 0 during its submission, with its
+  /// fingerprint.
   static constexpr std::size_t kRecordBytes = 1 + kWatchedFileIdLength;
 
   ChecksumMarkers(const WatchSettings& settings, FingerprintIndex records)
@@ -35,17 +37,22 @@ class ChecksumMarkers {
     markers_.try_emplace(name, ChecksumMarker{fingerprint});
   }
   ChecksumMarker* find_marker(const std::string& name);
+  void erase_marker(const std::string& name);
   /// Forgets the markers at or below `name` that are no longer on the disk.
   void erase_absent_markers(const std::string& name);
   [[nodiscard]] std::vector<Listing> list_listings(const std::string& name) const;
 
-  /// Records that the file is about to be submitted. The spool can remove it before end_submission() is called.
-  void start_submission(const std::string& name);
+  /// Records that `version` is about to be submitted. The spool can remove it before record_acceptance() is called.
+  void start_submission(const std::string& name, const SentVersion& version);
   /// Makes each earlier start_submission() durable.
-  void sync_records();
-  void end_submission(const std::string& name, const std::optional<SentVersion>& accepted_version);
-  /// Returns the IDs under which `name` was accepted for the markers that still wait.
-  std::vector<std::string> list_accepted_ids(const std::string& name);
+  void sync_records() { log_index_error(records_.sync_entries()); }
+  void record_acceptance(const std::string& name, const SentVersion& version);
+  /// Undoes start_submission() unless the version has been accepted.
+  void cancel_submission(const std::string& name, const SentVersion& version);
+  /// Call it if the marker that was being submitted has kept its contents, but not its fingerprint.
+  void erase_marker_record(const std::string& name);
+  /// Returns the IDs under which `name` was submitted for the markers that still wait.
+  std::vector<std::string> list_submitted_ids(const std::string& name);
   bool has_record(const ChecksumLine& file);
   /// Call it once the marker is taken, so that a later one with the same lines waits for its own files.
   void erase_records(const std::string& marker_name, const std::vector<ChecksumLine>& files);
@@ -57,11 +64,9 @@ class ChecksumMarkers {
 
   Record get_record(const ChecksumLine& file);
   void set_record(const ChecksumLine& file, Record record, std::string_view file_id = "");
-  void erase_marker(const std::string& name);
 
   const WatchSettings& settings_;
   FingerprintIndex records_;
-  bool needs_sync_ = false;
   std::map<std::string, ChecksumMarker> markers_;
   std::multimap<std::string, Listing> listings_;  // By the file's name.
 };

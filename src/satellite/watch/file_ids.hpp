@@ -11,6 +11,8 @@ inline constexpr std::size_t kWatchedFileIdLength = 32;
 struct SentVersion {
   std::string file_id;
   Digest content_hash{};  ///< Zeros if version 0.2.0 or older has sent the file.
+
+  bool operator==(const SentVersion&) const = default;
 };
 
 /// Changes with every change to the file or its attributes.

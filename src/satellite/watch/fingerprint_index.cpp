@@ -37,6 +37,7 @@ const Bytes* FingerprintIndex::mark_fingerprint(const Digest& fingerprint) {
 Result<> FingerprintIndex::add_fingerprint(const Digest& fingerprint, const Bytes& value) {
   if (const Bytes* known = mark_fingerprint(fingerprint); known != nullptr && *known == value) return {};
   entries_[fingerprint] = {value, true};
+  needs_sync_ = true;
   ++file_entry_count_;
   append_entry(fingerprint, value, unwritten_entries_);
   return write_missing_entries();
@@ -53,10 +54,13 @@ Result<> FingerprintIndex::write_missing_entries() {
 }
 
 Result<> FingerprintIndex::sync_entries() {
+  if (!needs_sync_) return {};
   RETURN_IF_ERROR(write_missing_entries());
   ASSIGN_OR_RETURN(const std::unique_ptr<File> file, file_system_->open_file(path_, OpenMode::Create));
   RETURN_IF_ERROR(file->sync_data());
-  return ignore_error(ErrorCode::Unavailable, file_system_->sync_directory(get_parent_path(path_)));
+  RETURN_IF_ERROR(ignore_error(ErrorCode::Unavailable, file_system_->sync_directory(get_parent_path(path_))));
+  needs_sync_ = false;
+  return {};
 }
 
 Result<> FingerprintIndex::sweep_fingerprints() {

@@ -18,6 +18,7 @@ class FingerprintIndex {
   /// Adds or replaces a marked entry. After an error, the entry is in memory only, until a later write succeeds.
   Result<> add_fingerprint(const Digest& fingerprint, const Bytes& value = {});
   Result<> write_missing_entries();
+  /// Does nothing if no entry has changed since its last success.
   Result<> sync_entries();
   /// The file keeps the entry until a sweep rewrites it.
   void erase_fingerprint(const Digest& fingerprint) { entries_.erase(fingerprint); }
@@ -39,6 +40,7 @@ class FingerprintIndex {
   std::size_t file_entry_count_ = 0;
   std::map<Digest, Entry> entries_;
   Bytes unwritten_entries_;
+  bool needs_sync_ = true;
 };
 
 }  // namespace crossflow

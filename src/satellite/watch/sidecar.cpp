@@ -84,6 +84,12 @@ Digest compute_write_key(std::string_view name, const FileVersion& version) {
   return compute_sha256(as_byte_view(fmt::format("{} {} {}", version.size, version.modification_time.count(), name)));
 }
 
+Bytes encode_claim(const WatchedFile& file, const Digest& content_hash) {
+  Bytes claim = to_bytes(compute_write_key(file.name, FileVersion::from_status(file.status)));
+  std::ranges::copy(content_hash, std::back_inserter(claim));
+  return claim;
+}
+
 Result<Sidecar> read_sidecar(const WatchSettings& settings, const std::string& name) {
   const std::string sidecar_name = name + settings.sidecar_suffix;
   const auto read_contents = [&]() -> Result<Sidecar> {
@@ -114,6 +120,11 @@ std::optional<std::string> find_sidecar_target(const WatchSettings& settings, st
   return component.empty() || component == "." || component == ".." ? std::nullopt : std::optional<std::string>(name);
 }
 
+std::string describe_used_sidecar(const WatchSettings& settings, const std::string& name) {
+  return fmt::format("its sidecar {:?} has described an earlier file; write or touch that sidecar",
+                     name + settings.sidecar_suffix);
+}
+
 bool remove_sidecar(const WatchSettings& settings, const WatchedFile& file) {
   Result<FileReader> reader = open_watched_file(settings, file.name + settings.sidecar_suffix);
   if (!reader || !file.sidecar || reader->get_version() != file.sidecar->version) return false;
@@ -122,29 +133,30 @@ bool remove_sidecar(const WatchSettings& settings, const WatchedFile& file) {
   return removed.has_value();
 }
 
-Result<Sidecar> SidecarClaims::claim_sidecar(const WatchSettings& settings, const WatchedFile& file) {
+Result<Sidecar> SidecarClaims::read_unused_sidecar(const WatchSettings& settings, const WatchedFile& file) {
   ASSIGN_OR_RETURN(Sidecar sidecar, read_sidecar(settings, file.name));
-  const Digest key = compute_write_key(file.name, sidecar.version);
-  const Bytes file_key = to_bytes(compute_write_key(file.name, FileVersion::from_status(file.status)));
-  const Bytes* const claim = index_.mark_fingerprint(key);
-  if (claim != nullptr && *claim == file_key) return sidecar;
-  if (claim != nullptr && *claim != Bytes(sizeof(Digest)) && !unaccepted_names_.contains(file.name)) {
-    return make_error(ErrorCode::Conflict,
-                      "its sidecar {:?} has described an earlier file; write or touch that sidecar",
-                      file.name + settings.sidecar_suffix);
-  }
+  const Bytes* const claim = index_.mark_fingerprint(compute_write_key(file.name, sidecar.version));
+  if (claim == nullptr || *claim == Bytes(kClaimBytes) || unaccepted_names_.contains(file.name)) return sidecar;
+  sidecar.content_hash = to_digest(ByteView(*claim).last(sizeof(Digest))).value_or(Digest{});
+  const bool has_same_version = *claim == encode_claim(file, *sidecar.content_hash);
+  if (has_same_version) return sidecar;
+  return make_error(ErrorCode::Conflict, "{}", describe_used_sidecar(settings, file.name));
+}
+
+void SidecarClaims::start_submission(const WatchedFile& file) {
+  if (!file.sidecar || file.sidecar->content_hash || !file.content_hash) return;
   unaccepted_names_.insert(file.name);
-  log_index_error(index_.add_fingerprint(key, file_key));
-  if (settings.removes_files) log_index_error(index_.sync_entries());
-  return sidecar;
+  log_index_error(index_.add_fingerprint(compute_write_key(file.name, file.sidecar->version),
+                                         encode_claim(file, *file.content_hash)));
 }
 
 void SidecarClaims::end_submission(const WatchedFile& file) {
   if (!file.sidecar || !file.sidecar->is_used) return;
+  start_submission(file);  // A skipped file has no claim yet.
   unaccepted_names_.erase(file.name);
   // The next sidecar can be a copy with the same modification time.
   if (file.sidecar->is_removed)
-    log_index_error(index_.add_fingerprint(compute_write_key(file.name, file.sidecar->version), Bytes(sizeof(Digest))));
+    log_index_error(index_.add_fingerprint(compute_write_key(file.name, file.sidecar->version), Bytes(kClaimBytes)));
 }
 
 void SidecarClaims::mark_claim(const std::string& name, const struct stat& sidecar_status) {

@@ -21,7 +21,8 @@ Result<WatchRecords> WatchRecords::open(const WatchSettings& settings, const Wat
                    FingerprintIndex::open(file_system, path + ".listed", ChecksumMarkers::kRecordBytes));
   ASSIGN_OR_RETURN(FingerprintIndex marker_times,
                    FingerprintIndex::open(file_system, path + ".markers", sizeof(Duration)));
-  ASSIGN_OR_RETURN(FingerprintIndex claims, FingerprintIndex::open(file_system, path + ".sidecars", sizeof(Digest)));
+  ASSIGN_OR_RETURN(FingerprintIndex claims,
+                   FingerprintIndex::open(file_system, path + ".sidecars", SidecarClaims::kClaimBytes));
   return WatchRecords{settings,
                       std::move(sent_files),
                       std::move(receipts),

@@ -50,6 +50,7 @@ class WatchSession {
     const std::stop_callback wake_loop(stop_token, [this] { tasks_.post_task([](TimePoint /*now*/) {}); });
     for (OptionalTime scan_time; !stop_token.stop_requested() && monitor_.has_root_at(configured_path);) {
       tasks_.run_tasks(TimePoint::clock::now());
+      resume_submissions();
       const TimePoint read_time = TimePoint::clock::now();
       const bool can_add_skipped_files = has_skipped_files_ && pending_.size() < kMaxPendingFiles / 2;
       const bool has_spool_opened = awaits_spool_ && list_failed_names(environment_, settings_.tenant);
@@ -73,7 +74,8 @@ class WatchSession {
     OptionalTime check_time;  ///< nullopt during a submission.
     std::optional<Digest> fingerprint;
     bool is_rewritten = false;  ///< A writer has closed it. A write through a mapping need not change the fingerprint.
-    bool has_scanned_files = false;  ///< For a marker.
+    bool has_scanned_files = false;              ///< For a marker.
+    std::optional<SentVersion> started_version;  ///< Its record stays through refusals, so that a retry needs no sync.
   };
   using PendingEntries = std::map<std::string, PendingEntry, std::less<>>;
   using Entry = PendingEntries::iterator;
@@ -211,7 +213,6 @@ class WatchSession {
       content_hashes_.erase(name);
       if (ChecksumMarker* const marker = records_.checksums.find_marker(name)) marker->fingerprint = {};
     }
-    records_.checksums.start_submission(name);
     restart_if_changed(entry, status);
   }
 
@@ -220,6 +221,7 @@ class WatchSession {
     const Digest fingerprint = compute_fingerprint(entry->first, status);
     if (!entry->second.check_time || std::exchange(entry->second.fingerprint, fingerprint) == fingerprint) return false;
     entry->second.has_scanned_files = false;
+    cancel_submission(entry);
     const int divisor = find_marker_target(settings_, entry->first) ? kMarkerSettleDivisor : 1;
     schedule_check(entry, TimePoint::clock::now() + get_settle_time() / divisor);
     return true;
@@ -251,7 +253,7 @@ class WatchSession {
     if (!statement && !file->sent_version) return defer_entry(entry, statement.error());
     if (statement) file->statement = *statement;
     if (!target && !settings_.sidecar_suffix.empty()) {
-      Result<Sidecar> sidecar = records_.sidecars.claim_sidecar(settings_, *file);
+      Result<Sidecar> sidecar = records_.sidecars.read_unused_sidecar(settings_, *file);
       if (sidecar) file->sidecar = std::move(*sidecar);
       if (!sidecar && !records_.is_declared(name, *status))
         return defer_entry(entry, {EntryState::Blocked, sidecar.error().message});
@@ -289,6 +291,7 @@ class WatchSession {
       return defer_entry(entry, {EntryState::Rejected, "its removal was interrupted: " + result.error().message});
     if (const std::string parent(get_parent_name(entry->first)); parent != get_parent_name(original_name))
       remove_empty_directory(settings_, parent, "an interrupted removal has left it");
+    records_.checksums.erase_marker_record(original_name);
     scan_entry(original_name);
     erase_entry(entry);
   }
@@ -331,14 +334,27 @@ class WatchSession {
 
   void start_submission(Entry entry, const std::shared_ptr<WatchedFile>& file) {
     file->is_lost = records_.detect_loss(file->name, file->status);
-    file->earlier_file_ids = records_.checksums.list_accepted_ids(file->name);
+    file->earlier_file_ids = records_.checksums.list_submitted_ids(file->name);
     if (const auto known = content_hashes_.extract(file->name);
         known && known.mapped().first == entry->second.fingerprint)
       file->content_hash = known.mapped().second;
     entry->second.is_rewritten = false;
-    records_.checksums.sync_records();
+    file->needs_records =
+        file->sidecar || !file->listed_files.empty() || !records_.checksums.list_listings(file->name).empty();
     schedule_check(entry, std::nullopt);
     ++submission_count_;
+    run_submission(entry, file);
+  }
+
+  /// The identified files share one sync of their records.
+  void resume_submissions() {
+    if (identified_files_.empty()) return;
+    records_.checksums.sync_records();
+    records_.sidecars.sync_claims();
+    for (const auto& [entry, file] : std::exchange(identified_files_, {})) run_submission(entry, file);
+  }
+
+  void run_submission(Entry entry, const std::shared_ptr<WatchedFile>& file) {
     workers_.submit_work(
         [this, file] { return submit_watched_file(settings_, environment_, *file, stop_source_.get_token()); },
         std::bind_front(&WatchSession::finish_submission, this, entry, file));
@@ -346,9 +362,16 @@ class WatchSession {
 
   void finish_submission(Entry entry, const std::shared_ptr<WatchedFile>& file, const Result<WatchOutcome>& outcome,
                          TimePoint now) {
+    const std::string& name = entry->first;
+    if (outcome == WatchOutcome::Identified) {
+      if (entry->second.started_version != file->sent_version) cancel_submission(entry);
+      records_.checksums.start_submission(
+          name, entry->second.started_version.emplace(file->sent_version.value_or(SentVersion())));
+      records_.sidecars.start_submission(*file);
+      return identified_files_.push_back({entry, file});
+    }
     --submission_count_;
     records_.sidecars.end_submission(*file);
-    const std::string& name = entry->first;
     schedule_check(entry, now + kRetryDelay);
     if (outcome == WatchOutcome::Unfinished) {
       entry->second.is_rewritten = true;
@@ -363,8 +386,10 @@ class WatchSession {
     if (outcome == WatchOutcome::Unstated && file->sent_version) records_.sent_files.erase_file(name, file->status);
     const std::optional<struct stat> status = read_entry_status(settings_, name);
     if (status && !outcome) status_.record_entry(name, EntryState::Rejected, outcome.error().message);
-    if (status && restart_if_changed(entry, *status)) return records_.checksums.start_submission(name);
+    if (status && restart_if_changed(entry, *status)) return;
     if (status && outcome == WatchOutcome::Unstated) {
+      if (file->sidecar && file->sidecar->content_hash && file->sidecar->content_hash != file->content_hash)
+        return defer_entry(entry, {EntryState::Blocked, describe_used_sidecar(settings_, name)});
       // The check without the erased record finds the reason. A marker can also have been read meanwhile.
       const auto statement = records_.find_statement(name, *status);
       if (!statement || !file->statement || statement->hashes != file->statement->hashes) return;
@@ -380,7 +405,7 @@ class WatchSession {
     records_.damaged_names.erase(name);
     status_.erase_entry(name);
     records_.declarations.erase_fingerprint(compute_fingerprint(name, file.status));
-    records_.checksums.end_submission(name, file.sent_version);
+    if (file.sent_version) records_.checksums.record_acceptance(name, *file.sent_version);
     if (settings_.removes_files) {
       directories_.remove_emptied_directories(file);
     } else if (file.sent_version) {
@@ -389,6 +414,7 @@ class WatchSession {
       records_.record_marker_use(file);
     }
     records_.checksums.erase_records(name, file.listed_files);
+    if (settings_.removes_files) records_.checksums.erase_marker(name);
     // A blocked file can have held its marker back.
     if (file.statement && file.statement->marker_name && !pending_.contains(*file.statement->marker_name))
       scan_entry(*file.statement->marker_name);
@@ -407,10 +433,15 @@ class WatchSession {
     erase_entry(entry);
   }
 
+  void cancel_submission(Entry entry) {
+    if (const auto version = std::exchange(entry->second.started_version, std::nullopt))
+      records_.checksums.cancel_submission(entry->first, *version);
+  }
+
   void erase_entry(Entry entry) {
+    cancel_submission(entry);
     schedule_check(entry, std::nullopt);
     const std::string name = std::move(pending_.extract(entry).key());
-    records_.checksums.end_submission(name, std::nullopt);
     // Unsent markers that list each other would otherwise add each other for ever.
     if (const auto status = records_.checksums.find_marker(name) ? read_entry_status(settings_, name) : std::nullopt;
         status && !records_.is_sent(name, *status))
@@ -446,6 +477,7 @@ class WatchSession {
   std::set<std::pair<TimePoint, std::string_view>> schedule_;  // The names are keys of pending_.
   /// The fingerprint and SHA-256 of each file that was read but not accepted, so that a retry need not read it.
   std::map<std::string, std::pair<Digest, Digest>> content_hashes_;
+  std::vector<std::pair<Entry, std::shared_ptr<WatchedFile>>> identified_files_;
   std::size_t submission_count_ = 0;
   TimePoint resume_time_;
   bool has_skipped_files_ = false;

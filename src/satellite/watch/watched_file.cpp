@@ -22,13 +22,13 @@ WatchOrigin make_origin(const WatchSettings& settings, const WatchedFile& file) 
 
 class Submission {
  public:
-  Submission(const WatchSettings& settings, const WatchEnvironment& environment, WatchedFile& file, FileReader& reader,
+  Submission(const WatchSettings& settings, const WatchEnvironment& environment, WatchedFile& file, FileReader reader,
              const FileVersion& version, const std::stop_token& stop_token)
       : settings_(settings),
         environment_(environment),
         file_(file),
-        reader_(reader),
-        guard_(reader, [this] { return presume_writer_state(); }),
+        reader_(std::move(reader)),
+        guard_(reader_, [this] { return presume_writer_state(); }),
         stop_token_(stop_token),
         version_(version),
         request_{.tenant = settings.tenant,
@@ -50,15 +50,29 @@ class Submission {
       return make_error(ErrorCode::Conflict, R"({}; grant that capability, or set another completion than "close")",
                         finished.error().message);
     }
-    const Result<> removable = settings_.removes_files ? guard_.check_removable() : Result<>();
-    const bool removes_file = settings_.removes_files && removable;
-    const Result<WatchOutcome> outcome = submit_contents(removes_file);
+    if (settings_.removes_files) removable_ = guard_.check_removable();
+    return finish_step(identify_contents());
+  }
+
+  /// Follows a run() that has returned Identified.
+  Result<WatchOutcome> resume() { return finish_step(submit_contents()); }
+
+ private:
+  struct FileIdSelection {
+    std::string file_id;
+    bool was_accepted = false;
+    bool was_delivered = false;
+  };
+
+  [[nodiscard]] bool should_remove_file() const { return settings_.removes_files && removable_; }
+
+  Result<WatchOutcome> finish_step(const Result<WatchOutcome>& outcome) {
     if (!outcome) return guard_.check_finished() ? outcome : WatchOutcome::Unfinished;
-    if (outcome == WatchOutcome::Unstated) return outcome;
+    if (outcome == WatchOutcome::Unstated || outcome == WatchOutcome::Identified) return outcome;
     if (file_.sidecar) file_.sidecar->is_used = true;
-    const Result<> removal = removes_file ? guard_.remove_file() : removable;
+    const Result<> removal = should_remove_file() ? guard_.remove_file() : removable_;
     if (!removal) return make_error(ErrorCode::Io, "it was sent, but not removed: {}", removal.error().message);
-    if (removes_file) {
+    if (should_remove_file()) {
       if (file_.sidecar) file_.sidecar->is_removed = remove_sidecar(settings_, file_);
       log_event(LogLevel::Info, "watch_file_removed",
                 {{"path", reader_.get_path()},
@@ -68,27 +82,24 @@ class Submission {
     return outcome;
   }
 
- private:
-  struct FileIdSelection {
-    std::string file_id;
-    bool was_accepted = false;
-    bool was_delivered = false;
-  };
-
   /// Applies if the kernel grants no lease. Except with Close, the producer's statement suffices.
   [[nodiscard]] WriterState presume_writer_state() const {
     return settings_.completion == CompletionMode::Close ? WriterState::Unknown : WriterState::Absent;
   }
 
-  /// The satellite's history shows that a file was delivered, but not that the store still has it. The history can
-  /// therefore save a transfer, but never justifies a removal.
-  Result<WatchOutcome> submit_contents(bool removes_file) {
+  LocalFile open_contents() {
     const auto check_progress = [this](std::uint64_t offset) -> Result<> {
       if (stop_token_.stop_requested()) return make_error(ErrorCode::Unavailable, "the node is shutting down");
       return offset == request_.size ? guard_.check_finished() : Result<>();
     };
-    LocalFile contents(reader_, check_progress, removes_file ? &guard_ : nullptr);
+    return {reader_, check_progress, should_remove_file() ? &guard_ : nullptr};
+  }
+
+  /// The satellite's history shows that a file was delivered, but not that the store still has it. The history can
+  /// therefore save a transfer, but never justifies a removal.
+  Result<WatchOutcome> identify_contents() {
     if (!file_.content_hash) {
+      LocalFile contents = open_contents();
       ASSIGN_OR_RETURN(file_.content_hash, hash_contents(contents));
       reader_.rewind_contents();
     }
@@ -100,10 +111,17 @@ class Submission {
       if (!selection.was_accepted) return WatchOutcome::Unstated;
       file_.statement.reset();
     }
+    if (file_.sidecar && file_.sidecar->content_hash.value_or(content_hash) != content_hash)
+      return WatchOutcome::Unstated;
     request_.file_id = selection.file_id;
     file_.sent_version = {selection.file_id, content_hash};
     if (request_.origin.target_length && request_.size == 0) return WatchOutcome::Skipped;
-    if (!removes_file && selection.was_delivered) return WatchOutcome::Skipped;
+    if (!should_remove_file() && selection.was_delivered) return WatchOutcome::Skipped;
+    return file_.needs_records ? WatchOutcome::Identified : submit_contents();
+  }
+
+  Result<WatchOutcome> submit_contents() {
+    LocalFile contents = open_contents();
     ASSIGN_OR_RETURN(const SubmitResponse response,
                      contents.submit_contents(std::bind_front(environment_.submit_file, request_)));
     RETURN_IF_ERROR(check_deliverable(response.status));
@@ -145,11 +163,12 @@ class Submission {
   const WatchSettings& settings_;
   const WatchEnvironment& environment_;
   WatchedFile& file_;
-  FileReader& reader_;
+  FileReader reader_;
   GuardedFile guard_;
-  const std::stop_token& stop_token_;
+  const std::stop_token stop_token_;
   const FileVersion version_;
   SubmitRequest request_;
+  Result<> removable_;
 };
 
 }  // namespace
@@ -177,12 +196,17 @@ Result<FileReader> open_watched_file(const WatchSettings& settings, const std::s
 
 Result<WatchOutcome> submit_watched_file(const WatchSettings& settings, const WatchEnvironment& environment,
                                          WatchedFile& file, const std::stop_token& stop_token) {
+  if (file.resume_submission) return std::exchange(file.resume_submission, nullptr)();
   ASSIGN_OR_RETURN(FileReader reader, open_watched_file(settings, file.name));
   const std::optional<FileVersion> version = reader.get_version();
   if (!version || compute_fingerprint(file.name, reader.read_status()) != compute_fingerprint(file.name, file.status))
     return WatchOutcome::Unfinished;
   RETURN_IF_ERROR(environment.protected_files.check_ordinary_file(reader));
-  return Submission(settings, environment, file, reader, *version, stop_token).run();
+  const auto submission =
+      std::make_shared<Submission>(settings, environment, file, std::move(reader), *version, stop_token);
+  Result<WatchOutcome> outcome = submission->run();
+  if (outcome == WatchOutcome::Identified) file.resume_submission = [submission] { return submission->resume(); };
+  return outcome;
 }
 
 }  // namespace crossflow

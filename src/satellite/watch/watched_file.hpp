@@ -42,9 +42,19 @@ struct Sidecar {
   std::optional<bool> is_evictable;
   std::optional<RemovalTerms> expiry;
   FileMetadata metadata;
+  std::optional<Digest> content_hash;  ///< Of the file that it has described before.
   // A submission sets these.
   bool is_used = false;  ///< The spool has accepted its file.
   bool is_removed = false;
+};
+
+enum class WatchOutcome : std::uint8_t {
+  Accepted,
+  Duplicate,   ///< The spool had accepted this version before.
+  Skipped,     ///< The file is an empty marker, or was delivered before and is to be kept.
+  Unfinished,  ///< The file has a writer, or has changed.
+  Unstated,    ///< The file has new contents, to which no statement applies, or which its sidecar does not describe.
+  Identified   ///< sent_version is set. The next submit_watched_file() passes the file, which stays open, to the spool.
 };
 
 struct WatchedFile {
@@ -66,14 +76,8 @@ struct WatchedFile {
   bool is_lost = false;  ///< The spool may have lost sent_version before its receipt.
   /// A submission sets it, so that a retry after a refusal need not read the file.
   std::optional<Digest> content_hash;
-};
-
-enum class WatchOutcome : std::uint8_t {
-  Accepted,
-  Duplicate,   ///< The spool had accepted this version before.
-  Skipped,     ///< The file is an empty marker, or was delivered before and is to be kept.
-  Unfinished,  ///< The file has a writer, or has changed.
-  Unstated     ///< The file has new contents, to which no statement applies.
+  bool needs_records = false;  ///< Of its ID and hash, before the spool can remove it. See WatchOutcome::Identified.
+  std::function<Result<WatchOutcome>()> resume_submission;
 };
 
 /// Identifies a watch across restarts. `settings.directory` must be a canonical path.

@@ -1,6 +1,5 @@
 // Evictions and reserves. The spool has 10 MB, of which a lone tenant may use 9 MB.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "satellite/spool/volume_space.hpp"
 #include "tests/satellite/spool/spool_fixture.hpp"
@@ -174,7 +173,6 @@ TEST_F(EvictionTest, StartEvictsNothingForACompletedFileAlthoughTheLimitIsLower)
   EXPECT_THAT(list_evicted_ids(), ElementsAre("0"));
 }
 
-// Expected to fail: an overdraft is a number of bytes, and names no files.
 TEST_F(EvictionTest, UrgentUploadLeavesAConcurrentOneItsEvictableFiles) {
   ASSERT_EQ(submit_file({"normal", 5 * kMegabyte, kNormal, true}), "ok");
   fill_spool(4);
@@ -182,7 +180,7 @@ TEST_F(EvictionTest, UrgentUploadLeavesAConcurrentOneItsEvictableFiles) {
   const auto writer = require_value(start_file(file));
   ASSERT_EQ(submit_file({"alert", 4 * kMegabyte, kUrgent}), "ok");
   require_value(commit_file(*writer, file));
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(spool->get_usage().used_bytes, 9 * kMegabyte), "used_bytes");
+  EXPECT_LE(spool->get_usage().used_bytes, 9 * kMegabyte);
 }
 
 TEST_F(EvictionTest, RepeatedSubmissionEvictsNothing) {
