@@ -205,7 +205,6 @@ def test_ground_node_restarts_after_all_its_seeds_were_replaced(fleet):
     wait_for_peers(second, "third")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it derives its address only at its start")
 def test_ground_node_with_only_configured_ports_keeps_its_peer_at_a_new_address(fleet, network):  # noqa: F811
     host, _, site = network
     for name, namespace in ("east", host), ("west", site):

@@ -301,8 +301,7 @@ def test_refused_plan_is_not_shown_as_arriving(fleet):
     assert "complete, but not in use" in show_state(fleet, "source", "plan", "show")
 
 
-@pytest.mark.parametrize("restarts_station", [False, pytest.param(True, marks=pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a station learns the role of a port only from a session"))])
+@pytest.mark.parametrize("restarts_station", [False, True])
 def test_receive_only_row_does_not_disconnect_a_backhaul(fleet, restarts_station):
     path = fleet.directory / "links.csv"
     path.write_text(LINKS_HEADER.replace("\n", ",reverse_rate_mbps\n") + "0,3600,source,0,station,1,100,0\n")

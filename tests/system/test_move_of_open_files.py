@@ -17,8 +17,7 @@ PRIVATE_NAME = ".crossflow-removing.0123456789abcdef"
 
 @needs_mounts
 @pytest.mark.skipif(not shutil.which("bindfs") or not os.path.exists("/dev/fuse"), reason="needs bindfs")
-@pytest.mark.parametrize("has_reader", [False, pytest.param(True, marks=pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the deleted file stays in the private directory while it is open"))])
+@pytest.mark.parametrize("has_reader", [False, True])
 def test_move_on_fuse_leaves_no_directory(fleet, has_reader):
     source = fleet.add_node("source", "satellite")
     source.start()
@@ -72,3 +71,15 @@ def test_move_fails_if_its_private_directory_disappears(fleet):
     command = ["strace", "-f", "-o", "/dev/null", "-e", "inject=renameat:error=ENOENT", BINARY, "send", "--move"]
     result = subprocess.run([*command, "--socket", source.socket_path, "--tenant", TENANT, path], capture_output=True)
     assert path.exists() and result.returncode != 0 and b"not removed" in result.stderr
+
+
+def test_move_and_watch_finish_an_interrupted_deletion(fleet):
+    source, directory = add_watching_source(fleet, move=True)
+    paths = [parent / ".crossflow-deleted.0123456789abcdef" for parent in (directory, fleet.directory / "products")]
+    for path in paths:
+        path.parent.mkdir(exist_ok=True)
+        path.write_text("pixels")
+    source.start()
+    source.send_files("--move", paths[1].parent)
+    wait_until(lambda: not any(path.exists() for path in paths))
+    assert list_transfers(source) == []

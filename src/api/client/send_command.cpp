@@ -128,8 +128,10 @@ class SendCommand {
       if (options_.removes_files && is_removal_directory(directory) && rmdir(directory.c_str()) == 0) continue;
       print_notice(fmt::format("warning: the empty directory {} is not sent; only files are", directory));
     }
-    for (const std::string& path : inputs.deleted_files)
+    for (const std::string& path : inputs.deleted_files) {
+      if (options_.removes_files && finish_interrupted_deletion(path)) continue;
       print_notice(fmt::format("warning: {} is not sent; it is a deleted file that is still open", path));
+    }
     if (inputs.files.empty()) {
       if (inputs.errors.empty()) print_notice("no files to send");
       if (!options_.waits || !options_.product_id) return {};

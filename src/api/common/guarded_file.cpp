@@ -3,7 +3,6 @@
 #include <fcntl.h>
 
 #include <cstdio>
-#include <thread>
 
 #include "api/common/file_identity.hpp"
 #include "base/crypto/secure_random.hpp"
@@ -12,6 +11,8 @@
 namespace crossflow {
 namespace {
 
+/// Only a file that the spool has, and that has passed its last check, gets this prefix.
+constexpr std::string_view kDeletionPrefix = ".crossflow-deleted.";
 /// That of exFAT. FAT and JFFS2 store whole seconds.
 constexpr Duration kCoarseTimeResolution = 10ms;
 
@@ -24,15 +25,6 @@ bool rename_entry(int directory, const std::string& name, const std::string& new
 tl::unexpected<Error> make_removal_error(const std::string& path) {
   return make_errno_error(errno == ENOSPC || errno == EDQUOT ? ErrorCode::Conflict : ErrorCode::Io, "cannot remove {}",
                           path);
-}
-
-/// NFS and libfuse delete a file shortly after its last close. If another process has it open, the directory stays for
-/// the next scan or command.
-void remove_subdirectory(int directory, const std::string& name) {
-  constexpr Duration kMaxDelay = 64ms;
-  for (Duration delay = 1ms;
-       unlinkat(directory, name.c_str(), AT_REMOVEDIR) != 0 && errno == ENOTEMPTY && delay <= kMaxDelay; delay *= 2)
-    std::this_thread::sleep_for(delay);
 }
 
 Result<> set_owner_and_mode(const FileReader& file, uid_t user_id, mode_t mode) {
@@ -53,7 +45,12 @@ bool is_deleted_file(std::string_view path) {
     return name.starts_with(prefix) && name.size() == prefix.size() + digit_count &&
            name.find_first_not_of("0123456789abcdef", prefix.size()) == std::string_view::npos;
   };
-  return has_form(".nfs", 24) || has_form(".fuse_hidden", 16);
+  return has_form(".nfs", 24) || has_form(".fuse_hidden", 16) || has_form(kDeletionPrefix, 16);
+}
+
+bool finish_interrupted_deletion(const std::string& path) {
+  return is_deleted_file(path) && std::string_view(path).substr(path.rfind('/') + 1).starts_with(kDeletionPrefix) &&
+         unlink(path.c_str()) == 0;
 }
 
 std::optional<std::string> find_path_before_removal(std::string_view path) {
@@ -147,12 +144,14 @@ Result<> GuardedFile::remove_through_subdirectory(int directory, const std::stri
   const std::string private_name = subdirectory + '/' + name;
   Result<> result;
   if (renameat(directory, name.c_str(), directory, private_name.c_str()) == 0) {
-    result = unlink_private_entry(directory, private_name, name);
+    // NFS and libfuse keep a deleted file in its directory while it is open, which must not be the subdirectory.
+    result = unlink_private_entry(directory, private_name, name,
+                                  fmt::format("{}{:016x}", kDeletionPrefix, draw_secure_seed()));
     if (result) reader_.close_descriptor();
   } else if (errno != ENOENT || has_original_path()) {  // A scan can have removed the subdirectory.
     result = make_removal_error(reader_.get_path());
   }
-  remove_subdirectory(directory, subdirectory);
+  unlinkat(directory, subdirectory.c_str(), AT_REMOVEDIR);
   return result;
 }
 
@@ -201,15 +200,19 @@ Result<> GuardedFile::check_entry(int directory, const std::string& name) const 
   return check_finished();
 }
 
-Result<> GuardedFile::unlink_private_entry(int directory, const std::string& private_name, const std::string& name) {
+Result<> GuardedFile::unlink_private_entry(int directory, const std::string& private_name, const std::string& name,
+                                           const std::string& final_name) {
   change_time_.reset();  // The rename has changed it.
   Result<> result = check_entry(directory, private_name);
-  if (result && unlinkat(directory, private_name.c_str(), 0) != 0 && errno != ENOENT)
+  const bool is_renamed =
+      result && !final_name.empty() && renameat(directory, private_name.c_str(), directory, final_name.c_str()) == 0;
+  if (result && unlinkat(directory, (is_renamed ? final_name : private_name).c_str(), 0) != 0 && errno != ENOENT)
     result = make_removal_error(reader_.get_path());
   if (result || result.error().code == ErrorCode::NotFound) return {};
   const std::string prefix = get_descriptor_path(directory) + '/';
-  if (rename_without_replacing(prefix + private_name, prefix + name)) return result;
-  return make_error(ErrorCode::Conflict, "{}; it is kept as {}", result.error().message, private_name);
+  const std::string& kept_name = is_renamed ? final_name : private_name;
+  if (rename_without_replacing(prefix + kept_name, prefix + name)) return result;
+  return make_error(ErrorCode::Conflict, "{}; it is kept as {}", result.error().message, kept_name);
 }
 
 }  // namespace crossflow

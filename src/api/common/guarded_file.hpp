@@ -18,8 +18,11 @@ std::optional<std::string> find_path_before_removal(std::string_view path);
 
 /// Returns true if the last component of the directory `path` has kRemovalPrefix.
 bool is_removal_directory(std::string_view path);
-/// Returns true for the name under which NFS or libfuse keeps a deleted file while it is open.
+/// Returns true for the name under which NFS or libfuse keeps a deleted file while it is open, and for the last name of
+/// a file during its removal.
 bool is_deleted_file(std::string_view path);
+/// Unlinks `path` and returns true if it has the latter name.
+bool finish_interrupted_deletion(const std::string& path);
 
 class GuardedFile final : public ContentReader {
  public:
@@ -52,7 +55,8 @@ class GuardedFile final : public ContentReader {
   [[nodiscard]] std::string get_private_path() const;
   [[nodiscard]] Result<> check_entry(int directory, const std::string& name) const;
   /// Gives the entry its `name` back if it fails check_entry().
-  [[nodiscard]] Result<> unlink_private_entry(int directory, const std::string& private_name, const std::string& name);
+  [[nodiscard]] Result<> unlink_private_entry(int directory, const std::string& private_name, const std::string& name,
+                                              const std::string& final_name = "");
   [[nodiscard]] Result<> remove_through_subdirectory(int directory, const std::string& name);
 
   FileReader& reader_;

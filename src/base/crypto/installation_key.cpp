@@ -36,7 +36,9 @@ std::string InstallationKeys::format_public_line() const {
 
 std::string InstallationKeys::format_private_lines() const {
   std::string lines;
-  for (const auto& [public_key, private_key] : private_keys) lines += format_line(private_key);
+  // The newest comes last.
+  for (const auto& [public_key, private_key] : private_keys)
+    lines.insert(public_key == newest_public_key ? lines.size() : 0, format_line(private_key));
   return lines;
 }
 

@@ -39,27 +39,46 @@ BackhaulDialer::BackhaulDialer(DialerSettings settings, Node& node, UdpNetwork& 
       })) {}
 
 Result<> BackhaulDialer::open_socket() {
-  if (listen_) return {};
-  ASSIGN_OR_RETURN(const SocketAddress listen,
-                   settings_.listen.empty() ? derive_listen_address() : SocketAddress::parse(settings_.listen));
-  return tasks_.await_result<void>([&](TimePoint /*now*/) -> Result<> {
-    UdpNetwork::SenderHandler handler;
-    if (!settings_.backhaul.advertise.empty()) handler = std::bind_front(&BackhaulDialer::accept_sender, this);
-    RETURN_IF_ERROR(network_.open_shared_socket(listen, std::move(handler)));
-    listen_ = listen;
-    return {};
+  if (settings_.listen.empty()) {
+    const Result<> result = update_derived_address();
+    return listen_ ? Result<>() : result;  // The host may be between two addresses.
+  }
+  return listen_ ? Result<>() : SocketAddress::parse(settings_.listen).and_then([this](const SocketAddress& listen) {
+    return set_addresses(listen, settings_.backhaul.advertise);
   });
 }
 
-Result<SocketAddress> BackhaulDialer::derive_listen_address() {
+Result<> BackhaulDialer::update_derived_address() {
   const PortEndpoints& first_port = settings_.configured_ports.front();
-  ASSIGN_OR_RETURN(const PortAddresses addresses, first_port.resolve_addresses());
+  // Only the first call looks a name up, because a silent name server must not delay the later rounds.
+  if (!first_port_addresses_) {
+    ASSIGN_OR_RETURN(first_port_addresses_, first_port.resolve_addresses());
+  }
+  const PortAddresses& addresses = *first_port_addresses_;
   // A port with a socket of its own receives from any sender, which a second port on that socket would end.
   const bool shares_socket =
       std::ranges::count(settings_.configured_ports, first_port.listen, &PortEndpoints::listen) > 1;
+  ASSIGN_OR_RETURN(const SocketAddress port_address,
+                   find_local_address(addresses.listen, addresses.peer, /*keeps_port=*/true));
+  if (listen_ && port_address == derived_address_) return {};
   ASSIGN_OR_RETURN(const SocketAddress address, find_local_address(addresses.listen, addresses.peer, shares_socket));
-  own_address_ = to_string(address);
-  return shares_socket ? addresses.listen : address;
+  RETURN_IF_ERROR(set_addresses(shares_socket ? addresses.listen : address, to_string(address)));
+  derived_address_ = port_address;
+  return {};
+}
+
+Result<> BackhaulDialer::set_addresses(const SocketAddress& listen, const std::string& own_address) {
+  return tasks_.await_result<void>([&](TimePoint now) -> Result<> {
+    UdpNetwork::SenderHandler handler;
+    if (!settings_.backhaul.advertise.empty()) handler = std::bind_front(&BackhaulDialer::accept_sender, this);
+    RETURN_IF_ERROR(network_.open_shared_socket(listen, std::move(handler)));
+    for (const auto& [index, port] : ports_) {
+      if (port.peer) release_port(index, now);
+    }
+    listen_ = listen;
+    own_address_ = own_address;
+    return {};
+  });
 }
 
 Result<> BackhaulDialer::dial_ground_nodes() {

@@ -47,9 +47,10 @@ class BackhaulDialer {
     TimePoint lookup_time = TimePoint::min();
   };
 
-  // These four run on thread_, because a resolver can block.
+  // These five run on thread_, because a resolver can block.
   Result<> open_socket();
-  Result<SocketAddress> derive_listen_address();
+  Result<> update_derived_address();
+  Result<> set_addresses(const SocketAddress& listen, const std::string& own_address);
   Result<> dial_ground_nodes();
   /// Returns nullopt until the first lookup of `name` has ended.
   std::optional<LookupResult> resolve_name(const std::string& name);
@@ -64,13 +65,16 @@ class BackhaulDialer {
   [[nodiscard]] bool has_session(PortIndex port) const;
 
   DialerSettings settings_;  // Constant, except for `saved_addresses`, which only the node's thread uses.
-  std::string own_address_ = settings_.backhaul.advertise;  // Constant once the socket is open.
+  std::string own_address_;
   Node& node_;
   UdpNetwork& network_;
   TaskQueue& tasks_;
-  std::optional<SocketAddress> listen_;  // Constant once the socket is open.
+  std::optional<SocketAddress> listen_;  // It changes only while thread_ waits for the node's thread.
   std::map<PortIndex, Port> ports_;
-  std::map<std::string, Resolution> resolutions_;  // Only thread_ uses it.
+  // Only thread_ uses these three.
+  std::map<std::string, Resolution> resolutions_;
+  std::optional<PortAddresses> first_port_addresses_;
+  SocketAddress derived_address_;
   std::jthread thread_;
 };
 

@@ -24,8 +24,9 @@ constexpr std::uint32_t kRelayHopCount = OperationsRouter::kMaxHopCount - 2;
 
 }  // namespace
 
-bool NodeRegistry::Process::may_precede(const Process& other, Duration clock_error) const {
-  return get_end_time() - other.start_time <= clock_error + (is_confirmed ? kMinOverlap : kMaxInterval);
+bool NodeRegistry::Process::may_precede(const Process& other, Duration clock_error, bool assumes_confirmation) const {
+  return get_end_time() - other.start_time <=
+         clock_error + (is_confirmed || assumes_confirmation ? kMinOverlap : kMaxInterval);
 }
 
 void NodeRegistry::handle_session_change(std::optional<Role> peer_role) {
@@ -56,6 +57,11 @@ Result<> NodeRegistry::handle_announcement(PortIndex port, const fleet::NodeAnno
                        .hop_count = announcement.hop_count() + 1,
                        .arrival_port = port});
   return {};
+}
+
+void NodeRegistry::handle_request(TimePoint now) {
+  // A confirmation needs two announcements that are more than kMinOverlap apart.
+  if (send_time_) send_time_ = std::min(*send_time_, now + kMinInterval);
 }
 
 void NodeRegistry::poll(TimePoint now) {
@@ -114,9 +120,15 @@ void NodeRegistry::record_announcement(const Announcement& announcement, TimePoi
     if (instance == announcement.instance || other.announcement_time < process.announcement_time) continue;
     const Duration gap = now - other.announcement_time;
     const Duration clock_error = gap / kInverseClockDrift;
-    if (std::min(process.uptime, other.uptime) <= kMinOverlap || process.may_precede(other, clock_error) ||
-        other.may_precede(process, clock_error))
+    if (process.may_precede(other, clock_error, /*assumes_confirmation=*/true) ||
+        other.may_precede(process, clock_error, /*assumes_confirmation=*/true) ||
+        std::min(process.uptime, other.uptime) <= kMinOverlap)
       continue;
+    if (process.may_precede(other, clock_error) || other.may_precede(process, clock_error)) {
+      if (!std::exchange(process.is_requested, true))
+        router_.send_to_all(OperationsTopic::AnnouncementRequest, announcement.entry.name, now);
+      continue;
+    }
     member.duplicate_end_time = std::max(member.duplicate_end_time, now + std::max(kFaultLifetime, 2 * gap));
   }
   process.announcement_time = now;

@@ -31,7 +31,9 @@ class NodeRegistry {
 
   /// `router` must outlive this object.
   NodeRegistry(NodeIdentity identity, std::size_t port_count, std::string domain, OperationsRouter& router)
-      : identity_(std::move(identity)), port_count_(port_count), domain_(std::move(domain)), router_(router) {}
+      : identity_(std::move(identity)), port_count_(port_count), domain_(std::move(domain)), router_(router) {
+    router_.set_announcement_handler(std::bind_front(&NodeRegistry::handle_request, this));
+  }
 
   void add_port() { ++port_count_; }
   /// `peer_role` is nullopt at the end of a session.
@@ -58,11 +60,12 @@ class NodeRegistry {
     Duration uptime{};     // The highest that it has announced.
     /// Two announcements have had about the same delay, which those that a stalled queue releases together cannot.
     bool is_confirmed = false;
+    bool is_requested = false;                       // This node has asked for a further announcement.
     TimePoint announcement_time = TimePoint::min();  // Of the latest arrival.
 
     [[nodiscard]] TimePoint get_end_time() const { return start_time + uptime; }
     /// Returns whether delays can explain the times if this process ended before `other` started.
-    [[nodiscard]] bool may_precede(const Process& other, Duration clock_error) const;
+    [[nodiscard]] bool may_precede(const Process& other, Duration clock_error, bool assumes_confirmation = false) const;
   };
   struct Member {
     RegistryEntry entry;
@@ -72,6 +75,7 @@ class NodeRegistry {
   };
 
   [[nodiscard]] RegistryEntry make_own_entry() const;
+  void handle_request(TimePoint now);
   void send_announcement(const Announcement& announcement, TimePoint now);
   void record_announcement(const Announcement& announcement, TimePoint now);
 

@@ -305,9 +305,11 @@ Result<> KeyDirectory::replace_installation_key(const std::set<NodeId>& revoked_
       is_retirement ? derive_installation_key(authority_.get_private_key_pem()) : generate_installation_key();
   for (const path& file : private_files) {
     ASSIGN_OR_RETURN(const std::string text, read_private_key_file(file));
-    RETURN_IF_ERROR(append_line(file, text, key.format_private_lines()));
+    if (text.find(key.format_private_lines()) == std::string::npos)
+      RETURN_IF_ERROR(append_line(file, text, key.format_private_lines()));
   }
   ASSIGN_OR_RETURN(const std::string text, read_certificate_file(authority_files.certificate));
+  if (text.find(key.format_public_line()) != std::string::npos) return {};
   RETURN_IF_ERROR(append_line(authority_files.certificate, text, key.format_public_line()));
   fmt::print(stderr,
              "crossflow: note: ca.crt has a new installation key; before a satellite gets that file, install "

@@ -163,6 +163,9 @@ void OperationsRouter::route_envelope(Envelope envelope, TimePoint now) {
     if (recent_floods_.size() == kMaxRecentFloodCount) recent_floods_.pop_front();
     recent_floods_.push_back(message.route.instance);
     flood_envelope(envelope, now);
+    if (message.topic == OperationsTopic::AnnouncementRequest && message.payload == identity_.name &&
+        announcement_handler_)
+      announcement_handler_(now);
     return deliver_message(message, now);
   }
   message.route.arrival_ports.push_back(*envelope.arrival_port);

@@ -30,7 +30,8 @@ enum class OperationsTopic : std::uint8_t {
   Chunk,
   GroundPeers,  ///< From a station to its ground nodes, whose IDs are the envelope's served_ground_ids.
   Acceptances,
-  AcceptanceConfirmation
+  AcceptanceConfirmation,
+  AnnouncementRequest  ///< The name of the node that must announce itself again.
 };
 
 /// The path on which a message reached a ground node. It leads back to the node until one of its links ends.
@@ -77,6 +78,8 @@ class OperationsRouter {
 
   /// `endpoint` must exist during every later poll().
   void add_endpoint(OperationsEndpoint& endpoint) { endpoints_.push_back(&endpoint); }
+  /// `handler` runs for each AnnouncementRequest with this node's name.
+  void set_announcement_handler(std::function<void(TimePoint)> handler) { announcement_handler_ = std::move(handler); }
 
   /// For a satellite: its next hop, or nullopt without a path.
   void set_port_to_ground(std::optional<PortIndex> port);
@@ -151,6 +154,7 @@ class OperationsRouter {
   FleetTransport& transport_;
   Random random_;
   const std::uint32_t instance_;
+  std::function<void(TimePoint)> announcement_handler_;
   std::vector<OperationsEndpoint*> endpoints_;
   std::map<PortIndex, Role> peer_roles_;
   std::vector<PortIndex> next_hops_;  // A satellite's one, a station's ground nodes, or a ground node's stations.

@@ -37,7 +37,7 @@ class AuthorityReplacement {
     printer_.json = {{"ca_id", nullptr}, {"ca_step", nullptr}, {"kept_settings", Json::array()}};
     RETURN_IF_ERROR(step == "stage"    ? stage_successor()
                     : step == "switch" ? switch_to_successor()
-                                       : retire_predecessors(replica, recorded));
+                                       : retire_predecessors(replica));
     const AuthorityStatus status = chain_.get_status();
     const std::string_view step_name = get_authority_step_name(static_cast<std::size_t>(status.step));
     printer_.json["ca_id"] = format_short_hash(status.newest_id);
@@ -106,7 +106,7 @@ class AuthorityReplacement {
     return {};
   }
 
-  Result<> retire_predecessors(PolicyReplica& replica, const AuthorityChain& recorded) {
+  Result<> retire_predecessors(PolicyReplica& replica) {
     if (chain_.current_index == 0 || chain_.current_index < get_newest_index())
       return make_error(ErrorCode::Conflict, "the fleet has not switched to a new CA; run 'stage' and 'switch' first");
     ASSIGN_OR_RETURN(const CertificateAuthority authority, load_newest_authority(directory_, chain_));
@@ -138,10 +138,10 @@ class AuthorityReplacement {
     }
     chain_ = *verifier.get_authorities();
     RETURN_IF_ERROR(install_authority(directory_, authority));
+    RETURN_IF_ERROR(record_authorities(directory_, chain_));
     // The retired CA's key file has the installation key.
     ASSIGN_OR_RETURN(const KeyDirectory keys, KeyDirectory::open(directory_));
-    RETURN_IF_ERROR(keys.replace_installation_key({}, /*is_retirement=*/recorded.retired_count < chain_.retired_count));
-    RETURN_IF_ERROR(record_authorities(directory_, chain_));
+    RETURN_IF_ERROR(keys.replace_installation_key({}, /*is_retirement=*/true));
     printer_.add_kept_settings(kept_settings);
     fmt::print(stderr,
                "crossflow: note: destroy previous-ca.key, and give the new ca.crt to tenants and to each node that you "

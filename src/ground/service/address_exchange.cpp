@@ -51,6 +51,7 @@ void AddressExchange::poll(const std::string& address, TimePoint now) {
   directory_.set_peer_address(address);
   if (!next_call_time_ || now < *next_call_time_) return;
   next_call_time_.reset();
+  if (std::exchange(address_, address) != address) next_write_time_ = TimePoint::min();
   const ExchangeRequest request{id_, address, now >= next_write_time_, directory_.list_connected_nodes()};
   executor_.submit_work(
       [this, request] {

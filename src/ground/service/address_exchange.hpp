@@ -23,6 +23,7 @@ class AddressExchange {
   const StoreAccess access_store_;
   Executor& executor_;
   OptionalTime next_call_time_ = TimePoint::min();  // nullopt during a call.
+  std::string address_;                             // Of the latest exchange.
   TimePoint next_write_time_ = TimePoint::min();
 };
 

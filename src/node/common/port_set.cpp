@@ -103,6 +103,10 @@ void PortSet::handle_datagram(PortIndex port, ByteView datagram, TimePoint arriv
       ports_[port].link.handle_key_offer(datagram, key_offer_acceptor_, now);
       return rebalance_credit(now);  // Data follows without waiting for credit.
     }
+    // A satellite that needs the tunnel sends beacons, so this sender may be a ground node on a wrongly planned port.
+    if (!tunnel->get_detected_terminal(now) && !(ports_[port].settings.send_rate < kMinLinkRate) &&
+        !get_status(port).peer)
+      ports_[port].direct_reply_end_time = now + kReturnPathTimeout;
   }
   ports_[port].link.handle_datagram(datagram, arrival, now);
   // Dispatched outside the link's callback, so that the observer may answer on the same link.
@@ -169,6 +173,8 @@ void PortSet::transmit_datagrams(TimePoint now, DatagramSink& sink) {
       if (auto request = requester->poll_transmit(now, sink)) tunnel_messages_.push_back(std::move(*request));
     }
     TunnelSink* tunnel = ports_[port].tunnel_sink.get();
+    if (now < ports_[port].direct_reply_end_time && tunnel != nullptr && !tunnel->get_detected_terminal(now))
+      tunnel = nullptr;
     ports_[port].link.poll_transmit(now, tunnel != nullptr ? *tunnel : sink);
     if (tunnel != nullptr) tunnel->take_replies(tunnel_messages_, now);
     if (ports_[port].was_usable != get_status(port).is_usable) usability_change_time_ = now;

@@ -82,9 +82,10 @@ class PortSet final : public Egress, public FleetTransport, private LinkObserver
     std::unique_ptr<TunnelSink> tunnel_sink;
     /// From when the current contact is sent open loop whenever it has no feedback.
     OptionalTime open_loop_time;
-    TimePoint tunnel_expiry_time = TimePoint::min();  ///< Until when the receive-only station counts as alive.
-    std::optional<std::string> uncertified_station;   ///< Set while only its missing certificate prevents sending.
-    bool has_had_ground_peer = false;                 ///< In its latest session.
+    TimePoint tunnel_expiry_time = TimePoint::min();     ///< Until when the receive-only station counts as alive.
+    std::optional<std::string> uncertified_station;      ///< Set while only its missing certificate prevents sending.
+    TimePoint direct_reply_end_time = TimePoint::min();  ///< Until when a handshake bypasses `tunnel_sink`.
+    bool has_had_ground_peer = false;                    ///< In its latest session.
   };
   struct ReceivedMessage {
     PortIndex port;

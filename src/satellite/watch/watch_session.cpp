@@ -143,6 +143,9 @@ class WatchSession {
       return !name.empty();
     }
     status_.erase_entry(get_parent_name(name));  // That directory is not empty.
+    if (settings_.removes_files && is_deleted_file(name) &&
+        finish_interrupted_deletion(settings_.directory + '/' + name))
+      return true;
     const bool is_directory = S_ISDIR(status->st_mode);
     if (!name.empty() && (is_directory ? is_ignored_directory(settings_, name) : is_ignored(settings_, name))) {
       status_.record_entry(name, EntryState::Ignored, "its name matches a pattern of the key ignore");

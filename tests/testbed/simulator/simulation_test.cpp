@@ -1,6 +1,5 @@
 // The simulator itself: determinism, the scenario format's faults, the auditors and the fixed fault seeds.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "node/ground/ground_node.hpp"
 #include "testbed/fault_trials/fault_trial.hpp"
@@ -120,8 +119,7 @@ TEST(SimulationTest, RestartOfTheGroundNodeDelaysNoReportOfAClone) {
   constexpr double kMaxDelaySeconds = 70;  // One announcement interval, and the setup of the sessions.
   EXPECT_LT(measure_max_clone_report_delay_s(/*restarts_ground_node=*/false), kMaxDelaySeconds);
   const double delay_s = measure_max_clone_report_delay_s(/*restarts_ground_node=*/true);
-  // Expected to fail. docs/known-issues.md describes this known issue.
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(delay_s, kMaxDelaySeconds), "delay_s");
+  EXPECT_LT(delay_s, kMaxDelaySeconds);
 }
 
 TEST(AuditorTest, ReportsAFileLostByASpoolDiskThatIgnoresSyncs) {
