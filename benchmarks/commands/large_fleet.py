@@ -92,6 +92,8 @@ def fill_catalog(fleet: LocalFleet, scale: int, release_count: int) -> None:
     ground.stop()
     add_releases(path, release_count, BUSIEST_TENANT, scale, range(now_us - DAY_US, now_us))
     add_open_files(path, scale)
+    with closing(sqlite3.connect(path)) as connection, connection:  # Each tenant's delivery has been down for the day.
+        connection.execute("INSERT INTO delivery_tenants (tenant, start_time) SELECT tenant, 0 FROM tenants")
     ground.start()
     wait_until(is_indexed, timeout_s=7200, interval_s=1)
 

@@ -31,6 +31,7 @@ from software_fleet import GOOD_VERSION, allow_software  # noqa: E402
 
 UPLOAD_BYTES = 10_000_000
 PRODUCT_FILE_COUNT = 100
+STOP_SIGNALS = {signal.SIGINT, signal.SIGTERM}
 SATELLITE_SOCKET = "-s source/api.sock"
 
 
@@ -90,6 +91,7 @@ class Benchmark:
                                 "usage", "usage --since 90m", "usage --store store", "releases backlog --store store",
                                 "releases list --store store --since 1h", "store show", "store lost",
                                 f"releases status --tenant {BUSIEST_TENANT} order-10")
+        self.timer.time_command("releases list --cursor cursor --satellite sat-7")
 
     def measure_spool(self) -> None:
         """The backlog is one satellite's files of a day."""
@@ -146,6 +148,7 @@ class Benchmark:
         Operator(self.fleet).wait_for_nodes("source")
         Path("model").write_bytes(os.urandom(UPLOAD_BYTES * self.scale))
         Path("software").write_text(GOOD_VERSION)
+        timer.time_command("fleet rotate-key source")
         timer.time_command("fleet upload model source")
         timer.time_request(self.ground, "POST /v1/fleet/uploads", Path("model").read_bytes())
         for command in "list-uploads source", "list-watched source", "remove-upload model source":
@@ -210,7 +213,6 @@ class Benchmark:
         timer.time_request(self.ground, "POST /v1/stores/retire?index=2")
         timer.time_command("store adopt")
         timer.time_request(self.ground, "POST /v1/stores/adopt")
-        timer.time_command("fleet rotate-key source")
         timer.time_command("keys rotate-ca stage")
 
     def measure_pages(self) -> None:
@@ -279,7 +281,7 @@ def main() -> None:
     parser.add_argument("--scale", type=int, default=1, help="10 needs 12 GB in $TMPDIR")
     parser.add_argument("--releases", type=int, help="the default is the fleet's files of one day")
     parser.add_argument("--groups", nargs="+", choices=GROUPS, default=list(GROUPS))
-    parser.add_argument("--keep-running", action="store_true", help="keep the nodes until SIGINT, for a profiler")
+    parser.add_argument("--keep-running", action="store_true", help="keep the nodes until a signal, for a profiler")
     options = parser.parse_args()
     with create_fleet(catalog="sqlite") as fleet:
         os.chdir(fleet.directory)
@@ -291,7 +293,8 @@ def main() -> None:
         print("\nNot timed:", ", ".join(f"`{name}`" for name in sorted(benchmark.timer.untimed_names)), flush=True)
         if options.keep_running:
             print(fleet.directory, file=sys.stderr)
-            signal.pause()
+            signal.pthread_sigmask(signal.SIG_BLOCK, STOP_SIGNALS)
+            signal.sigwait(STOP_SIGNALS)
     sys.exit(benchmark.timer.failure_count > 0)
 
 

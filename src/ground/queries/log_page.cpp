@@ -1,13 +1,38 @@
 // Lists releases in the order of their tenants' logs.
 #include "base/core/timestamp.hpp"
 #include "ground/queries/cursor_text.hpp"
-#include "ground/queries/release_query.hpp"
+#include "ground/queries/release_index.hpp"
 #include "migration/log_cursors/legacy_cursor.hpp"
 
 namespace crossflow {
 namespace {
 
 using cursors::LogCursor;
+
+/// A filtered page passes this many releases for each that it can list. The index rejects one in under a microsecond.
+constexpr std::size_t kFilteredScanFactor = 200;
+/// The comparison of each row applies any further ones.
+constexpr std::size_t kMaxTermCount = 3;
+
+/// Selects up to `max_count` of the `scan_count` releases after `sequence`, and omits only those that lack a term.
+Statement make_filtered_query(const std::string& tenant, std::int64_t sequence, std::size_t scan_count,
+                              std::size_t max_count, std::span<const std::int64_t> terms) {
+  std::vector<SqlValue> parameters{tenant, sequence, scan_count, max_count};
+  std::string has_terms = "TRUE";
+  for (const std::int64_t term : terms.first(std::min(terms.size(), kMaxTermCount))) {
+    parameters.emplace_back(term);
+    // PostgreSQL could answer EXISTS by hashing all entries of the term.
+    has_terms += fmt::format(
+        " AND (SELECT TRUE FROM release_terms AS entry WHERE term = ${} AND entry.release_time = releases.release_time"
+        " AND entry.sequence = releases.sequence)",
+        parameters.size());
+  }
+  return {fmt::format("SELECT {}, sequence FROM {} JOIN releases ON releases.file_number = files.file_number WHERE"
+                      " releases.tenant = $1 AND sequence > $2 AND sequence <= $2 + $3 AND (sequence > {} OR {})"
+                      " ORDER BY sequence LIMIT $4",
+                      kFileColumns, kFileTables, kIndexedSequenceSql, has_terms),
+          std::move(parameters)};
+}
 
 Result<std::int64_t> find_retained_sequence(const CatalogReader& catalog, const std::string& tenant,
                                             std::int64_t epoch) {
@@ -152,24 +177,40 @@ Result<ReleasePage> read_log_page(const CatalogReader& catalog, const ReleaseQue
   ASSIGN_OR_RETURN(const auto tenants, catalog.select_tenants(filter.tenant));
   ASSIGN_OR_RETURN(const auto unread_counts, count_unread_releases(catalog, cursor, tenants));
 
-  ReleasePage page;
+  struct Scan {
+    LogCursor::Position& position;
+    std::size_t max_count;
+    std::int64_t end_sequence;
+    std::int64_t last_sequence;  // Of the tenant's log.
+  };
+  std::vector<Scan> scans;
   Statements statements;
   std::size_t remaining_count = query.max_count;
   for (const auto& [tenant, unread_count] : unread_counts) {
     const std::size_t tenant_count = unread_counts.size() - statements.size();
     const std::size_t count = std::min(unread_count, (remaining_count + tenant_count - 1) / tenant_count);
-    statements.push_back(CatalogReader::make_log_query(tenant, cursor.positions().at(tenant).sequence(), count));
     remaining_count -= count;
-    page.has_more |= count < unread_count;
+    const std::vector<std::int64_t> terms = list_filter_terms(tenant, filter);
+    const std::size_t scan_count = terms.empty() ? count : std::min(unread_count, count * kFilteredScanFactor);
+    LogCursor::Position& position = cursor.mutable_positions()->at(tenant);
+    const std::int64_t sequence = position.sequence();
+    statements.push_back(terms.empty() ? CatalogReader::make_log_query(tenant, sequence, count)
+                                       : make_filtered_query(tenant, sequence, scan_count, count, terms));
+    scans.push_back({position, count, sequence + static_cast<std::int64_t>(scan_count),
+                     sequence + static_cast<std::int64_t>(unread_count)});
   }
   ASSIGN_OR_RETURN(const StatementResults results,
                    statements.empty() ? StatementResults() : catalog.run_read(std::move(statements)));
-  for (const StatementResult& result : results) {
-    for (const SqlRow& row : result.rows) {
+  ReleasePage page;
+  for (std::size_t index = 0; const Scan& scan : scans) {
+    const std::vector<SqlRow>& rows = results[index++].rows;
+    for (const SqlRow& row : rows) {
       ASSIGN_OR_RETURN(ListedRelease listed, catalog.parse_release(row));
-      cursor.mutable_positions()->at(listed.record.key.file.tenant).set_sequence(row.back().get_integer());
+      scan.position.set_sequence(row.back().get_integer());
       if (is_selected(listed, cursor, filter)) page.releases.push_back(std::move(listed));
     }
+    if (rows.size() < scan.max_count) scan.position.set_sequence(scan.end_sequence);
+    page.has_more |= scan.position.sequence() < scan.last_sequence;
   }
   page.cursor = encode_cursor(cursor);
   return page;
