@@ -40,7 +40,7 @@ WORKLOADS = ["1:1e3", "20000:1e3", "2000:1e6", "80:50e6", "12:500e6", "1:4e9"]
 
 
 @contextmanager
-def attach_s3_store(ground: Node, request_log_path: Path, store_count: int = 1) -> Iterator[None]:
+def attach_s3_store(grounds: list[Node], request_log_path: Path, store_count: int = 1) -> Iterator[None]:
     with ExitStack() as cleanup:
         minio = MinioServer(Path(cleanup.enter_context(tempfile.TemporaryDirectory(dir="/dev/shm"))))
         cleanup.callback(minio.kill_process)
@@ -51,10 +51,13 @@ def attach_s3_store(ground: Node, request_log_path: Path, store_count: int = 1) 
         proxy = cleanup.enter_context(subprocess.Popen([BINARY.parent / "s3_latency_proxy", *arguments], stdout=log))
         cleanup.callback(proxy.kill)
         prefixes = [f"/{index}" for index in range(store_count)] if store_count > 1 else [""]
-        ground.settings["store"] = {"locations": [f"s3://{BUCKET}{prefix}" for prefix in prefixes]}
-        ground.environment = minio.client_environment | {"AWS_ENDPOINT_URL_S3": f"http://127.0.0.1:{port}"}
-        ground.start()
-        ground.environment = minio.client_environment  # The verification bypasses the proxy.
+        for ground in grounds:
+            ground.settings["store"] = {"locations": [f"s3://{BUCKET}{prefix}" for prefix in prefixes]}
+            ground.environment = minio.client_environment | {"AWS_ENDPOINT_URL_S3": f"http://127.0.0.1:{port}"}
+        with ThreadPoolExecutor(len(grounds)) as executor:
+            list(executor.map(Node.start, grounds))
+        for ground in grounds:
+            ground.environment = minio.client_environment  # The verification bypasses the proxy.
         yield
 
 
@@ -126,7 +129,7 @@ def run_case(fleet: LocalFleet, case: str, options: argparse.Namespace) -> dict[
     for index in range(1, options.store_count):
         ground.settings["store"]["locations"].append(fleet.directory / f"store-{index}")
         ground.settings["store"]["locations"][-1].mkdir()
-    with attach_s3_store(ground, request_log_path, options.store_count) if store_kind == "s3" else nullcontext():
+    with attach_s3_store([ground], request_log_path, options.store_count) if store_kind == "s3" else nullcontext():
         fleet.start_nodes()
         if options.copies > 1:
             wait_until(lambda: ground.send_request("POST", f"/v1/stores/copies?count={options.copies}").status == 200)

@@ -87,7 +87,7 @@ def run_case(fleet: LocalFleet, store_kind: str, options: argparse.Namespace) ->
         node.settings["tenants"] = [{"name": tenant} for tenant in TENANTS]
     files = draw_files(options)
     shares = [files[index::len(sources)] for index in range(len(sources))]
-    with attach_s3_store(ground, fleet.directory / "requests.log") if store_kind == "s3" else nullcontext():
+    with attach_s3_store([ground], fleet.directory / "requests.log") if store_kind == "s3" else nullcontext():
         fleet.start_nodes()
         wait_until(lambda: all(source.get_report()["hop_distance"] for source in sources))
         with ProcessPoolExecutor(len(sources)) as executor:

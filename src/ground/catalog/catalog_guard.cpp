@@ -12,6 +12,8 @@ namespace {
 constexpr std::size_t kMaxSightingCount = 10'000;
 /// Only a closed session gets an archive.
 constexpr Duration kMaxSessionDuration = 1h;
+/// With fewer stores, the reads and writes that share the checks would cost what they save.
+constexpr std::size_t kMinSharingStoreCount = 4;
 
 /// Returns a result with the error `error`, if there is one.
 Result<> to_result(const std::optional<Error>& error) { return error ? tl::make_unexpected(*error) : Result<>(); }
@@ -89,6 +91,29 @@ void CatalogGuard::record_head(const StoreRow& store, const EntryName& entry) {
   if (heads_.contains(store.identity) &&
       merge_known_stores(heads_, {{store.identity, {{entry.session, entry.number}}}}))
     ++version_;
+}
+
+void CatalogGuard::record_batch(const StoreRow& store, const WriterSession& session) {
+  record_head(store, {session.get_name(), session.get_head()});
+  slots_[store.identity.index].needs_flush = true;
+  if (session.is_broken()) request_check();
+}
+
+bool CatalogGuard::has_shared_checks(std::size_t store_index) const {
+  return locations_.size() >= kMinSharingStoreCount && locations_[store_index].store->is_remote();
+}
+
+Duration CatalogGuard::get_check_deferral(std::size_t store_index) const {
+  const Slot& slot = slots_[store_index];
+  const std::lock_guard lock(mutex_);
+  if (!state_ || store_index >= state_->stores.size()) return {};
+  const StoreRow& row = state_->stores[store_index];
+  // Only this node may lack the route or the credentials, so it also checks one store after the other.
+  const std::uint64_t round_number = settings_.read_clock().time_since_epoch() / kStoreCheckInterval;
+  if ((round_number + node_) % state_->stores.size() == store_index || slot.fault || slot.has_ended_sessions ||
+      slot.checked_epoch != state_->epoch || row.is_challenged || selector_.has_recent_error(store_index))
+    return {};
+  return std::min(shared_checks_.get_deferral(store_index), StoreSelector::kErrorPenalty);
 }
 
 Error CatalogGuard::record_store_error(std::size_t store_index, const Error& error) {
@@ -204,11 +229,11 @@ Result<> CatalogGuard::check_store(std::size_t store_index) {
   if (store_index >= (*state)->stores.size() || !(*state)->stores[store_index].is_in_service()) return {};
   Slot& slot = slots_[store_index];
   std::unique_lock lock(slot.mutex);
-  std::optional<EntryName> latest_entry = slot.latest_entry;
+  SharedChecks::Check check = prepare_check(store_index);
   lock.unlock();
   // The mutex is not held, so that the check delays no release.
   Result<> result = crossflow::check_store(database_, *locations_[store_index].store, (*state)->stores[store_index],
-                                           latest_entry, /*answers_challenge=*/true);
+                                           check.latest_entry, /*answers_challenge=*/true);
   if (result && (*state)->stores[store_index].is_skipped((*state)->epoch)) {
     result = recover_skipped_store(database_, locations_[store_index], **state, store_index);
     request_check();
@@ -216,14 +241,38 @@ Result<> CatalogGuard::check_store(std::size_t store_index) {
   set_store_fault(store_index, result);
   RETURN_IF_ERROR(result);
   selector_.set_volume_id(store_index, locations_[store_index].store->read_volume_id());
+  if (has_shared_checks(store_index)) shared_checks_.publish_check(store_index, check);
+  slot.checked_epoch = (*state)->epoch;
   lock.lock();
-  slot.latest_entry = latest_entry;
-  end_unusable_session(**state, slot);
-  const std::shared_ptr<WriterSession> session = slot.session;
-  const bool has_ended_sessions = slot.has_ended_sessions;
+  slot.latest_entry = check.latest_entry;
   lock.unlock();
-  if (session) RETURN_IF_ERROR(ignore_error(ErrorCode::AlreadyExists, session->flush_outcomes()));
-  return has_ended_sessions ? close_ended_sessions(**state, store_index) : Result<>();
+  RETURN_IF_ERROR(flush_session(**state, store_index));
+  return slot.has_ended_sessions ? close_ended_sessions(**state, store_index) : Result<>();
+}
+
+SharedChecks::Check CatalogGuard::prepare_check(std::size_t store_index) {
+  const SharedChecks::Check check = shared_checks_.take_check(store_index);
+  std::optional<EntryName>& latest_entry = slots_[store_index].latest_entry;
+  // A node that has missed its entry must go on looking for it.
+  if (check.latest_entry && get_store_status(store_index)) latest_entry = check.latest_entry;
+  return {check.number, latest_entry};
+}
+
+Result<> CatalogGuard::flush_session(std::size_t store_index) {
+  const Result<StatePointer> state = acquire_state();
+  return state && get_store_status(store_index) ? flush_session(**state, store_index) : Result<>();
+}
+
+Result<> CatalogGuard::flush_session(const CatalogState& state, std::size_t store_index) {
+  Slot& slot = slots_[store_index];
+  slot.needs_flush = false;
+  std::unique_lock lock(slot.mutex);
+  end_unusable_session(state, slot);
+  const std::shared_ptr<WriterSession> session = slot.session;
+  lock.unlock();
+  const Result<> result = session ? session->flush_outcomes() : Result<>();
+  if (!result) slot.needs_flush = true;  // The next call ends the broken session.
+  return ignore_error(ErrorCode::AlreadyExists, result);
 }
 
 Result<> CatalogGuard::check_service(const CatalogState& state, std::size_t store_index) {
@@ -233,6 +282,7 @@ Result<> CatalogGuard::check_service(const CatalogState& state, std::size_t stor
 }
 
 Result<> CatalogGuard::verify_store(const CatalogState& state, std::size_t store_index) {
+  prepare_check(store_index);
   const Result<> result = crossflow::check_store(database_, *locations_[store_index].store, state.stores[store_index],
                                                  slots_[store_index].latest_entry);
   if (!result && result.error().code == ErrorCode::Conflict) set_store_fault(store_index, result);

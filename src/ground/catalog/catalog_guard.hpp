@@ -3,7 +3,7 @@
 
 #include "ground/catalog/recovery.hpp"
 #include "ground/catalog/session.hpp"
-#include "ground/catalog/store_selector.hpp"
+#include "ground/catalog/shared_checks.hpp"
 
 namespace crossflow {
 
@@ -73,6 +73,14 @@ class CatalogGuard {
   [[nodiscard]] std::uint64_t get_closure_count() const { return closure_count_; }
   /// Adds an entry that is behind a receipt to the announcement.
   void record_head(const StoreRow& store, const EntryName& entry);
+  /// Call it after each WriterSession::decide_offers().
+  void record_batch(const StoreRow& store, const WriterSession& session);
+  /// True if the store needs flush_session() or check_store() because of record_batch().
+  [[nodiscard]] bool needs_flush(std::size_t store_index) const { return slots_[store_index].needs_flush; }
+  /// True if the nodes share the checks of the store. The mount of a directory can differ between processes.
+  [[nodiscard]] bool has_shared_checks(std::size_t store_index) const;
+  /// Returns for how long the check of another node makes check_store() unnecessary.
+  [[nodiscard]] Duration get_check_deferral(std::size_t store_index) const;
   /// Makes the next call check the catalog.
   void request_check() { needs_check_ = true; }
   /// Closes the store if `error` is a Conflict. Returns the error for the caller of DeliveryStore.
@@ -84,8 +92,13 @@ class CatalogGuard {
 
   /// Recovers the catalog if necessary.
   Result<> check_catalog();
-  /// Also closes this node's earlier sessions in the store.
+  /// Also calls flush_session(), and closes this node's earlier sessions in the store.
   Result<> check_store(std::size_t store_index);
+
+  /// Journals the outcomes of this node's session in the store.
+  Result<> flush_session(std::size_t store_index);
+  /// As SharedChecks::read_checks().
+  Result<> read_shared_checks() { return acquire_state() ? shared_checks_.read_checks() : Result<>(); }
   /// As Recovery::adopt_stores(), but returns locations.
   Result<std::vector<std::string>> adopt_stores(std::optional<std::size_t> store_index, bool may_create,
                                                 std::optional<std::size_t> lost_index = std::nullopt);
@@ -105,13 +118,15 @@ class CatalogGuard {
 
  private:
   struct Slot {
-    std::mutex mutex;  // Held during I/O. Guards the members below, but for the last one.
+    std::mutex mutex;  // Held during I/O. Guards the next four members.
     std::shared_ptr<WriterSession> session;
     TimePoint session_start_time;
     std::optional<EntryName> latest_entry;
-    bool has_ended_sessions = true;
     bool has_failed_opening = false;
-    std::optional<Error> fault;  // Guarded by mutex_.
+    std::atomic<bool> has_ended_sessions = true;
+    std::atomic<bool> needs_flush = false;
+    std::atomic<std::uint64_t> checked_epoch = 0;  // Of this node's last passed check.
+    std::optional<Error> fault;                    // Guarded by mutex_.
   };
 
   /// Requires mutex_.
@@ -124,9 +139,12 @@ class CatalogGuard {
   /// Fails unless `state` has the store, and it is in service.
   Result<> check_service(const CatalogState& state, std::size_t store_index);
   /// These require the slot's mutex.
+  /// Returns the number of the last shared check, with the entry that the store must have.
+  SharedChecks::Check prepare_check(std::size_t store_index);
   Result<> verify_store(const CatalogState& state, std::size_t store_index);
   void end_unusable_session(const CatalogState& state, Slot& slot);
 
+  Result<> flush_session(const CatalogState& state, std::size_t store_index);
   Result<> close_ended_sessions(const CatalogState& state, std::size_t store_index);
   /// Returns whether a call of this process may still use the session.
   [[nodiscard]] bool is_in_use(const SessionName& session);
@@ -139,6 +157,7 @@ class CatalogGuard {
   const NodeId node_;
   StoreTable locations_{settings_.locations, settings_.open_location};
   std::vector<Slot> slots_{kMaxStoreCount};
+  SharedChecks shared_checks_{database_, settings_.read_clock};
   std::atomic<std::uint64_t> version_ = 0;
   std::atomic<std::uint64_t> closure_count_ = 0;
   std::atomic<bool> needs_check_ = false;

@@ -174,8 +174,7 @@ Result<> CatalogStore::submit_offers(const CatalogState& state, std::size_t stor
     if (get_session_epoch(get_session_id((*session)->get_name())) != state.epoch)
       return make_error(ErrorCode::Unavailable, "epoch {} of the catalog has ended", state.epoch);
     (*session)->decide_offers(offers, [&](auto proposals) { return copies->record_copies(proposals, "stored"); });
-    guard_.record_head(state.stores[store_index], {(*session)->get_name(), (*session)->get_head()});
-    if ((*session)->is_broken()) guard_.request_check();
+    guard_.record_batch(state.stores[store_index], **session);
     if (std::ranges::any_of(
             offers, [](const Offer* offer) { return offer->state == Offer::State::Failed && offer->is_store_error; }))
       selector_.record_error(store_index);

@@ -144,7 +144,7 @@ Result<> check_store(Database& database, BlobStore& store, const StoreRow& row, 
       entries.push_back({parse_session_name(session), session[3].get_unsigned()});
   }
   // The entries that other nodes have added since a restore must not hide it.
-  if (latest_entry) entries.push_back(*latest_entry);
+  if (latest_entry && std::ranges::count(entries, *latest_entry) == 0) entries.push_back(*latest_entry);
   std::erase_if(entries, [&](const EntryName& entry) { return row.may_lack_session(get_session_id(entry.session)); });
   for (const EntryName& entry : entries) RETURN_IF_ERROR(check_entry(store, entry.session, entry.number));
   if (!entries.empty()) latest_entry = entries.front();

@@ -25,6 +25,8 @@ struct Retirement {
 struct EntryName {
   SessionName session;
   std::uint64_t number = 0;
+
+  bool operator==(const EntryName&) const = default;
 };
 
 /// Fails with Conflict unless a node that knows `known` may use the store with `identity`.

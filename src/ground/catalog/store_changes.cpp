@@ -36,6 +36,7 @@ Result<Retirement> count_remaining_files(Database& database, BlobStore& store, c
 }
 
 void add_upload_removal(std::size_t store_index, Statements& statements) {
+  statements.push_back({"UPDATE uploads SET staging_hash = NULL WHERE store_id = $1", {store_index}});  // Locks them.
   statements.push_back(
       {"DELETE FROM segments WHERE upload_id IN (SELECT upload_id FROM uploads WHERE store_id = $1)", {store_index}});
   statements.push_back({"DELETE FROM uploads WHERE store_id = $1", {store_index}});

@@ -71,6 +71,11 @@ void StoreSelector::record_error(std::size_t store_index) {
   get_store(store_index).penalty_end_time = read_clock_() + kErrorPenalty;
 }
 
+bool StoreSelector::has_recent_error(std::size_t store_index) {
+  const std::lock_guard lock(mutex_);
+  return read_clock_() < get_store(store_index).penalty_end_time;
+}
+
 void StoreSelector::set_stalled_stores(const StoreIndices& indices, Duration duration) {
   const std::lock_guard lock(mutex_);
   for (std::size_t index = 0; index < stores_.size(); ++index)

@@ -34,6 +34,7 @@ class StoreSelector {
   /// Returns `holders` and the stores on their volumes, or only `holders` if no active store has another known volume.
   [[nodiscard]] StoreIndices add_stores_of_same_volumes(StoreIndices holders);
   void record_error(std::size_t store_index);
+  [[nodiscard]] bool has_recent_error(std::size_t store_index);
   /// Replaces the stores that any node has reported as stalled. They count as the slowest for `duration`.
   void set_stalled_stores(const StoreIndices& indices, Duration duration);
   /// Measures `write()`, which stores `byte_count` bytes in `file_count` files, and returns its result.

@@ -5,16 +5,31 @@
 namespace crossflow {
 
 Result<StatementResults> TransactionGroup::run_write(Statements statements) {
+  return measure_latency([&] {
+    Request request{std::move(statements)};
+    Request* const requests[] = {&request};
+    std::ignore = group_.commit_items(requests, [this](const std::vector<Request*>& group) {
+      run_group(group);
+      return Result<>();
+    });
+    return std::move(request.results);
+  });
+}
+
+Result<StatementResults> TransactionGroup::run_row_write(Statements statements) {
+  // Groups would lock their rows in different orders, and deadlock.
+  if (!database_.has_row_locks()) return run_write(std::move(statements));
+  return measure_latency(
+      [&] { return database_.run_row_write(statements).map_error([](Error error) { return error; }); });
+}
+
+Result<StatementResults> TransactionGroup::measure_latency(
+    const std::function<Result<StatementResults>()>& run_transaction) {
   constexpr Duration kPeakLifetime = 3s;
   std::unique_lock lock(mutex_);
   const auto start_time = start_times_.insert(read_clock_());
   lock.unlock();
-  Request request{std::move(statements)};
-  Request* const requests[] = {&request};
-  std::ignore = group_.commit_items(requests, [this](const std::vector<Request*>& group) {
-    run_group(group);
-    return Result<>();
-  });
+  Result<StatementResults> results = run_transaction();
   lock.lock();
   const TimePoint now = read_clock_();
   if (const Duration latency = now - *start_time; latency >= peak_latency_ || now >= peak_end_time_) {
@@ -22,7 +37,7 @@ Result<StatementResults> TransactionGroup::run_write(Statements statements) {
     peak_end_time_ = now + kPeakLifetime;
   }
   start_times_.erase(start_time);
-  return std::move(request.results);
+  return results;
 }
 
 Duration TransactionGroup::get_recent_latency() const {

@@ -17,6 +17,8 @@ class TransactionGroup {
 
   /// As Database::run_write(). After any error but Conflict, the transaction may have committed.
   Result<StatementResults> run_write(Statements statements);
+  /// As Database::run_row_write().
+  Result<StatementResults> run_row_write(Statements statements);
   /// Does not block. Returns the highest latency of the running transactions and of those of the last seconds.
   [[nodiscard]] Duration get_recent_latency() const;
   [[nodiscard]] Database& get_database() const { return database_; }
@@ -27,6 +29,7 @@ class TransactionGroup {
     Result<StatementResults> results;
   };
 
+  Result<StatementResults> measure_latency(const std::function<Result<StatementResults>()>& run_transaction);
   void run_group(std::span<Request* const> requests);
 
   Database& database_;

@@ -134,25 +134,26 @@ Result<bool> Uploads::write_segment(const StagedFile& file, std::uint32_t index,
     }
     ASSIGN_OR_RETURN(
         const StatementResults results,
-        transactions_.run_write(
-            {{std::string(kAbandonment) +
+        transactions_.run_row_write(
+            {{"UPDATE uploads SET lease_time = $2 WHERE upload_id = $1", {row->id, encode_stored_time(now)}},
+             {std::string(kAbandonment) +
                   "upload_id = $1 AND EXISTS"
                   " (SELECT 1 FROM segments WHERE upload_id = $1 AND segment_index = $2 AND sha256 <> $3)",
               {row->id, index, hash}},
              make_key_statement(
-                 fmt::format("UPDATE uploads SET lease_time = $6, remaining_bytes = remaining_bytes - CASE WHEN EXISTS"
-                             " (SELECT 1 FROM segments WHERE upload_id = $4 AND segment_index = $5) THEN 0 ELSE $7 END"
+                 fmt::format("UPDATE uploads SET remaining_bytes = remaining_bytes - CASE WHEN EXISTS"
+                             " (SELECT 1 FROM segments WHERE upload_id = $4 AND segment_index = $5) THEN 0 ELSE $6 END"
                              " WHERE upload_id = $4 AND staging_hash = $3 RETURNING remaining_bytes > 0 AND {}",
                              kIsUndecided),
-                 file.key, {row->id, index, encode_stored_time(now), size}),
+                 file.key, {row->id, index, size}),
              {"INSERT INTO segments SELECT upload_id, $2, $3, $4, $5, $6 FROM uploads WHERE upload_id = $1"
               " ON CONFLICT (upload_id, segment_index) DO UPDATE SET checksum = excluded.checksum,"
               " hash_step = excluded.hash_step, entity_tag = excluded.entity_tag",
               {row->id, index, segment->checksum.value_or(0), hash, encode_hash_step(file.hash_step).get_bytes(),
                segment->entity_tag}}}));
-    if (!results[1].rows.empty()) return results[1].rows[0][0].get_integer() != 0;
+    if (!results[2].rows.empty()) return results[2].rows[0][0].get_integer() != 0;
     forget_upload(file.key.file);
-    if (results[0].changed_row_count == 1) return abandon_upload(*row).map([] { return false; });  // Two hashes.
+    if (results[1].changed_row_count == 1) return abandon_upload(*row).map([] { return false; });  // Two hashes.
   }
   return false;
 }
@@ -162,7 +163,7 @@ Result<bool> Uploads::write_manifest(const StagedFile& file, ByteView manifest, 
     ASSIGN_OR_RETURN(const auto row, acquire_upload(file, now));
     if (!row) return false;
     ASSIGN_OR_RETURN(const StatementResults results,
-                     transactions_.run_write({make_key_statement(
+                     transactions_.run_row_write({make_key_statement(
                          fmt::format("UPDATE uploads SET manifest = $4 WHERE {} AND {}", kHasKey, kIsUndecided),
                          file.key, {manifest})}));
     if (results[0].changed_row_count == 1) return true;
@@ -367,7 +368,7 @@ DeliveryStatus Uploads::parse_progress(const DeliveryKey& key, std::span<const S
   const std::optional<UploadRow> row = parse_optional_row(results[0]);
   if (!row) return {};
   if (now - row->lease_time > settings_.lease_duration / 16) {
-    std::ignore = transactions_.run_write({make_key_statement(
+    std::ignore = transactions_.run_row_write({make_key_statement(
         fmt::format("UPDATE uploads SET lease_time = $4 WHERE {}", kHasKey), key, {encode_stored_time(now)})});
   }
   DeliveryStatus status{.has_manifest = row->has_manifest};
@@ -506,8 +507,8 @@ Result<std::size_t> Uploads::remove_uploads(const char* condition, std::vector<S
         get_store(row).remove_upload(row.upload.attempt, /*has_lost=*/!has_won && !winning_attempt_id.is_null()));
     // The row of an object that a paused node could still propose stays until its file ID is decided.
     if (!is_gone && !has_won) continue;
-    RETURN_IF_ERROR(transactions_.run_write({{"DELETE FROM segments WHERE upload_id = $1", {row.id}},
-                                             {"DELETE FROM uploads WHERE upload_id = $1", {row.id}}}));
+    RETURN_IF_ERROR(transactions_.run_write({{"DELETE FROM uploads WHERE upload_id = $1", {row.id}},
+                                             {"DELETE FROM segments WHERE upload_id = $1", {row.id}}}));
     ++count;
   }
   return count;

@@ -1,5 +1,5 @@
 // One interface to SQLite and PostgreSQL. A transaction is a list of statements that is complete before it starts, and
-// all write transactions take one lock, so both databases produce the same serial histories from the same SQL.
+// all that decide anything take one lock, so both databases produce the same serial histories from the same SQL.
 #pragma once
 
 #include <concepts>
@@ -89,6 +89,11 @@ class Database {
 
   /// Runs the statements atomically under the write lock. On success they are durable.
   virtual TransactionResult run_write(const Statements& statements) = 0;
+  /// As run_write(), for state whose loss only costs time. With has_row_locks(), it waits for neither the write lock
+  /// nor a sync, so a crash of the server can undo it until a later run_write() returns. The first statement must write
+  /// one row, which every writer of the other affected rows writes first too.
+  virtual TransactionResult run_row_write(const Statements& statements) { return run_write(statements); }
+  [[nodiscard]] virtual bool has_row_locks() const { return false; }
   /// Runs the statements on one snapshot, which includes every write that has returned.
   virtual Result<StatementResults> run_read(const Statements& statements) = 0;
   /// Runs the data definition statements of `script` atomically under the write lock.

@@ -36,6 +36,16 @@ CREATE TABLE IF NOT EXISTS stores (
   imported_epoch BIGINT NOT NULL        -- The latest epoch whose recovery has imported the store's journal.
 );
 
+-- The latest check that a bucket has passed, which spares the other nodes theirs (catalog/shared_checks.hpp).
+CREATE TABLE IF NOT EXISTS store_checks (
+  store_id BIGINT PRIMARY KEY,
+  check_number BIGINT NOT NULL,
+  node_id BIGINT NOT NULL,              -- These four name the latest journal entry that it has found, or are 0.
+  session_id BIGINT NOT NULL,
+  nonce BIGINT NOT NULL,
+  entry_number BIGINT NOT NULL
+);
+
 -- One writer's chain of journal entries in one store.
 CREATE TABLE IF NOT EXISTS sessions (
   session_id BIGINT PRIMARY KEY,        -- Ascending. The bits above the lowest 32 are the epoch.
@@ -200,7 +210,7 @@ CREATE INDEX IF NOT EXISTS uploads_by_store ON uploads (store_id);
 -- New files avoid these stores, whose writes some node has seen stall. Only a hint.
 CREATE TABLE IF NOT EXISTS stalled_stores (store_id BIGINT PRIMARY KEY, end_time BIGINT NOT NULL);
 
--- A row is inserted once its segment is durable.
+-- A row is inserted once its segment is durable. Each writer first writes the row of `uploads`, which serves as the lock.
 CREATE TABLE IF NOT EXISTS segments (
   upload_id BIGINT NOT NULL,
   segment_index BIGINT NOT NULL,

@@ -18,9 +18,11 @@ constexpr char kSessionScript[] =
     "SELECT current_setting('fsync'), set_config('synchronous_commit', current_setting('synchronous_commit'), false),"
     " current_setting('server_encoding'), left(pg_walfile_name(pg_current_wal_lsn()), 8),"
     " extract(epoch FROM pg_postmaster_start_time())::text";
-// The lock is a statement of its own, so that each later statement's snapshot includes the previous holder's commit.
-constexpr char kWritePrefix[] = "SELECT pg_advisory_xact_lock(7166475985937001583);";
-constexpr char kReadPrefix[] = "SET TRANSACTION ISOLATION LEVEL REPEATABLE READ, READ ONLY;";
+// By TransactionMode. The lock is a statement of its own, so that each later statement's snapshot includes the previous
+// holder's commit.
+constexpr const char* kPrefixes[] = {"SET TRANSACTION ISOLATION LEVEL REPEATABLE READ, READ ONLY;",
+                                     "SET LOCAL synchronous_commit = off;",
+                                     "SELECT pg_advisory_xact_lock(7166475985937001583);"};
 
 std::string join_lines(std::string text) {
   while (text.ends_with('\n')) text.pop_back();
@@ -125,12 +127,11 @@ Result<std::unique_ptr<PostgresConnection>> PostgresConnection::open(const Postg
   return connection;
 }
 
-TransactionResult PostgresConnection::run_transaction(const Statements& statements, bool is_write,
+TransactionResult PostgresConnection::run_transaction(const Statements& statements, TransactionMode mode,
                                                       const std::string& script, const SilenceHandler& handle_silence) {
   const Result<std::string> calls = format_calls(statements, handle_silence);
   if (!calls) return make_rollback_error(calls.error());
-  TransactionResult results =
-      run_script(is_write ? kWritePrefix + script + *calls : kReadPrefix + *calls, handle_silence);
+  TransactionResult results = run_script(kPrefixes[static_cast<std::size_t>(mode)] + script + *calls, handle_silence);
   if (results) results->erase(results->begin(), results->end() - std::ssize(statements));
   return results;
 }

@@ -15,6 +15,8 @@ namespace crossflow {
 /// libpq's connection keywords and their values.
 using PostgresOptions = std::map<std::string, std::string>;
 
+enum class TransactionMode : std::uint8_t { Read, RowWrite, Write };
+
 /// Belongs to one thread at a time.
 class PostgresConnection {
  public:
@@ -25,8 +27,8 @@ class PostgresConnection {
   static Result<std::unique_ptr<PostgresConnection>> open(const PostgresOptions& options);
 
   /// Sends the transaction as one Query message. The server reads all of it first, so a paused client holds no lock.
-  /// `script` runs before `statements`, and only in a write transaction.
-  TransactionResult run_transaction(const Statements& statements, bool is_write, const std::string& script,
+  /// `script` runs before `statements`.
+  TransactionResult run_transaction(const Statements& statements, TransactionMode mode, const std::string& script,
                                     const SilenceHandler& handle_silence);
   /// Returns false once a reply was abandoned or the server has closed the connection.
   bool is_usable();

@@ -72,17 +72,25 @@ class PostgresDatabase final : public Database {
   PostgresDatabase(std::vector<PostgresOptions> servers, bool is_writable)
       : servers_(std::move(servers)), is_writable_(is_writable) {}
 
-  TransactionResult run_write(const Statements& statements) override { return run_transaction(statements, true, ""); }
+  TransactionResult run_write(const Statements& statements) override {
+    return run_transaction(statements, TransactionMode::Write, "");
+  }
+
+  TransactionResult run_row_write(const Statements& statements) override {
+    return run_transaction(statements, TransactionMode::RowWrite, "");
+  }
+
+  [[nodiscard]] bool has_row_locks() const override { return true; }
 
   Result<StatementResults> run_read(const Statements& statements) override {
-    ASSIGN_OR_RETURN(StatementResults results, run_transaction(statements, false, ""));
+    ASSIGN_OR_RETURN(StatementResults results, run_transaction(statements, TransactionMode::Read, ""));
     return results;
   }
 
   Result<> run_schema_script(std::string_view script) override {
     // Text then compares by bytes, as in SQLite, whatever the database's locale.
     const std::string text = replace_all(std::string(script), " TEXT", " TEXT COLLATE \"C\"");
-    RETURN_IF_ERROR(run_transaction({}, true, kIdentityFunctions + text));
+    RETURN_IF_ERROR(run_transaction({}, TransactionMode::Write, kIdentityFunctions + text));
     return {};
   }
 
@@ -109,18 +117,18 @@ class PostgresDatabase final : public Database {
     ConnectionPool<PostgresConnection> pool;
   };
 
-  TransactionResult run_transaction(const Statements& statements, bool is_write, const std::string& script) {
-    if (is_write && !is_writable_)
+  TransactionResult run_transaction(const Statements& statements, TransactionMode mode, const std::string& script) {
+    if (mode != TransactionMode::Read && !is_writable_)
       return make_rollback_error({ErrorCode::InvalidArgument, get_name() + " is open for reading"});
     start_periodic_search();
     connection_slots_.acquire();
-    TransactionResult results = run_on_primary(statements, is_write, script);
+    TransactionResult results = run_on_primary(statements, mode, script);
     connection_slots_.release();
     if (!results) results.error().message = fmt::format("catalog {}: {}", get_name(), results.error().message);
     return results;
   }
 
-  TransactionResult run_on_primary(const Statements& statements, bool is_write, const std::string& script) {
+  TransactionResult run_on_primary(const Statements& statements, TransactionMode mode, const std::string& script) {
     std::shared_ptr<Primary> primary = get_primary();
     std::unique_ptr<PostgresConnection> connection = primary ? take_connection(*primary) : nullptr;
     if (!connection) {
@@ -140,7 +148,7 @@ class PostgresDatabase final : public Database {
       }
       return get_primary() == primary ? Result<>() : make_error(ErrorCode::Unavailable, "the primary has changed");
     };
-    TransactionResult results = connection->run_transaction(statements, is_write, script, handle_silence);
+    TransactionResult results = connection->run_transaction(statements, mode, script, handle_silence);
     if (connection->is_usable()) primary->pool.return_connection(std::move(connection));
     return results;
   }

@@ -44,9 +44,24 @@ StoreSupervisor::StoreSupervisor(const GroundStores& stores, NodeId node, StoreC
 }
 
 void StoreSupervisor::add_store_checks(TimePoint now) {
-  for (std::size_t index = checks_.size() - 1; index < guard_.get_locations().size(); ++index) {
-    checks_.push_back({guard_.get_locations()[index].store->get_location(),
-                       [this, index] { return guard_.check_store(index); }, now});
+  const std::size_t count = guard_.get_locations().size();
+  if (count <= store_checks_.size()) return;
+  const auto has_period = [](const PeriodicCheck& check) { return check.period.has_value(); };
+  for (std::size_t index = 0; index < count; ++index) {
+    const std::string name = guard_.get_locations()[index].store->get_location();
+    if (index == store_checks_.size()) {
+      checks_.push_back({name, [this, index] { return guard_.check_store(index); }, now});
+      store_checks_.push_back(&checks_.back());
+    }
+    if (!guard_.has_shared_checks(index) || store_checks_[index]->period) continue;
+    if (std::ranges::none_of(checks_, has_period)) {
+      checks_.push_back(
+          {"the catalog", [this] { return guard_.read_shared_checks(); }, now, {}, SharedChecks::kReadInterval});
+    }
+    store_checks_[index]->period = SharedChecks::kRepetitionInterval;
+    store_checks_[index]->get_deferral = [this, index] { return guard_.get_check_deferral(index); };
+    checks_.push_back({name, [this, index] { return guard_.flush_session(index); }, now,
+                       [this, index] { return guard_.needs_flush(index) ? Duration() : kCheckInterval; }});
   }
 }
 
@@ -92,11 +107,16 @@ void StoreSupervisor::poll_catalog() {
 }
 
 void StoreSupervisor::start_check(PeriodicCheck& check, TimePoint now) {
+  if (const Duration deferral = check.get_deferral ? check.get_deferral() : Duration(); deferral > Duration()) {
+    check.due_time = now + deferral;
+    return;
+  }
   check.due_time.reset();
-  const auto finish_check = [this, &check](const Result<>& result, TimePoint finish_time) {
+  const auto finish_check = [this, &check, now](const Result<>& result, TimePoint finish_time) {
     if (!result)
       monitor_->record_error({result.error().code, fmt::format("{}: {}", check.name, result.error().message)});
     check.due_time = finish_time + (result ? kCheckInterval : kRetryInterval);
+    if (result && check.period) check.due_time = std::max(now + *check.period, finish_time);
   };
   monitor_->submit_call(now, check.run_check, finish_check, [finish_check](const Error& error, TimePoint timeout_time) {
     finish_check(tl::make_unexpected(error), timeout_time);

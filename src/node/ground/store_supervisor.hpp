@@ -20,7 +20,7 @@ using StoreReport = CatalogReport::Store;
 /// Runs on the node's thread.
 class StoreSupervisor {
  public:
-  static constexpr Duration kCheckInterval = 2s;
+  static constexpr Duration kCheckInterval = kStoreCheckInterval;
   static constexpr Duration kRetryInterval = 1s;
 
   /// Receives the locations that were adopted.
@@ -68,6 +68,9 @@ class StoreSupervisor {
     std::string name;
     std::function<Result<>()> run_check;
     OptionalTime due_time;  // nullopt during a check.
+    /// Optional. Returns for how long the check is unnecessary.
+    std::function<Duration()> get_deferral = {};
+    std::optional<Duration> period = {};  // From start to start, instead of kCheckInterval after the end.
   };
 
   /// Fails while neither the node's state nor a neighbor has told it the fleet's stores. It may then have created a
@@ -87,7 +90,8 @@ class StoreSupervisor {
   CatalogStore store_;
   CatalogGuard& guard_ = store_.get_guard();
   std::optional<std::uint64_t> catalog_version_;
-  std::deque<PeriodicCheck> checks_;  // The catalog's, and then those of the stores.
+  std::deque<PeriodicCheck> checks_;
+  std::vector<PeriodicCheck*> store_checks_;  // By store index.
   CopyCounts copy_counts_;
   CopyReport copy_report_;
   OptionalTime repair_time_ = TimePoint();  // nullopt during a repair. It counts only while copy_counts_ is not empty.
