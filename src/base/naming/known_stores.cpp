@@ -43,18 +43,23 @@ bool is_used(const StoreIdentity& identity, const HistoryHeads& heads) {
 
 bool merge_known_stores(KnownStores& known, const KnownStores& update) {
   bool has_changed = false;
+  std::size_t head_count = count_heads(known);
   for (const auto& store : update) {
     const StoreIdentity& identity = store.first;
     if (!known.contains(identity)) {
       if (std::ranges::any_of(known, [&](const auto& other) { return is_replaced_by(identity, other.first); }))
         continue;
       std::erase_if(known, [&](const auto& other) { return is_replaced_by(other.first, identity); });
+      head_count = count_heads(known);
       if (known.size() == kMaxKnownStoreCount) continue;
       has_changed = true;
     }
     HistoryHeads& heads = known[identity];
-    for (const auto& [chain, number] : store.second)
-      has_changed |= merge_head(heads, chain, number, count_heads(known) >= kMaxKnownHeadCount);
+    for (const auto& [chain, number] : store.second) {
+      const std::size_t other_count = head_count - heads.size();
+      has_changed |= merge_head(heads, chain, number, head_count >= kMaxKnownHeadCount);
+      head_count = other_count + heads.size();
+    }
   }
   return has_changed;
 }
