@@ -9,7 +9,7 @@ namespace crossflow {
 struct StepWork {
   ByteCount received_bytes = 0;
   ByteCount sent_bytes = 0;
-  ByteCount source_bytes = 0;  ///< The part of `sent_bytes` that the node has read from its own spool.
+  ByteCount source_bytes = 0;  ///< Read from the node's own spool. Later steps may send them.
 };
 
 /// All cores share each step's work, and the next step waits for them. As in the daemon, an overloaded node therefore
@@ -26,8 +26,11 @@ class Processor {
         source_s_per_byte_(scenario.processors.source_s_per_gb / 1e9 / scenario.scale) {}
 
   void charge_step(const StepWork& work, TimePoint now) {
+    // A batch does not shrink with the scale, so its cost is spread over the packets that follow it.
+    const ByteCount source_bytes = std::min(uncharged_source_bytes_ += work.source_bytes, work.sent_bytes);
+    uncharged_source_bytes_ -= source_bytes;
     const double work_s = step_s_ + work.received_bytes * receive_s_per_byte_ + work.sent_bytes * send_s_per_byte_ +
-                          work.source_bytes * source_s_per_byte_;
+                          source_bytes * source_s_per_byte_;
     charged_s_ += work_s;
     if (!core_count_) return;
     end_time_ = std::max(end_time_, now) + from_seconds(work_s / *core_count_);
@@ -54,6 +57,7 @@ class Processor {
   double send_s_per_byte_;
   double receive_s_per_byte_;
   double source_s_per_byte_;
+  ByteCount uncharged_source_bytes_ = 0;
   double charged_s_ = 0;
   TimePoint end_time_ = TimePoint::min();
   TimePoint next_step_time_ = TimePoint::min();
