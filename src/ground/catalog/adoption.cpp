@@ -7,6 +7,28 @@
 #include "ground/catalog/session_closer.hpp"
 
 namespace crossflow {
+namespace {
+
+bool may_have_single_copies(const CopyCounts& counts) {
+  return counts.empty() || std::ranges::any_of(counts, [](const auto& entry) { return entry.second < 2; });
+}
+
+/// Records a gap for each session of a lost store whose last receipt the catalog lacks. The import of an archive
+/// removes it. Otherwise the session's row gets an archive with the gap, which a later rebuild reads.
+void add_lost_heads(std::size_t store_index, const KnownStores& known, Statements& statements) {
+  for (const auto& [identity, heads] : known) {
+    if (identity.index != store_index || identity.count != kMaxStoreCount) continue;
+    for (const auto& [session, number] : heads) {
+      statements.push_back(make_session_fence(session, store_index));
+      statements.push_back(
+          {"INSERT INTO journal_gaps SELECT $1, session_id, store_id FROM sessions"
+           " WHERE session_id = $2 AND last_batch_entry < $3 ON CONFLICT DO NOTHING",
+           {get_entry_key(session, number), get_session_id(session), number}});
+    }
+  }
+}
+
+}  // namespace
 
 auto Recovery::read_epoch_records(const CatalogState& state, std::optional<std::size_t> lost_index)
     -> Result<RecordedStores> {
@@ -83,6 +105,8 @@ Result<std::vector<std::size_t>> Recovery::adopt_stores(std::optional<std::size_
   for (std::size_t index = 0; index < locations_.size(); ++index) {
     if (index < recorded.rows.size() && !recorded.rows[index].is_in_service()) {
       adopted.stores.push_back(recorded.rows[index]);
+      // A restored catalog can precede the store's loss or retirement.
+      if (index < state.stores.size() && state.stores[index].is_in_service()) add_store_loss(index, statements);
       continue;
     }
     const std::string location = locations_[index].store->get_location();
@@ -105,10 +129,9 @@ Result<std::vector<std::size_t>> Recovery::adopt_stores(std::optional<std::size_
       missing_entries[index] = missing_entry;
     }
   }
-  if (lost_index && *lost_index < state.stores.size() && state.stores[*lost_index].is_in_service()) {
+  if (lost_index && *lost_index < state.stores.size() && state.stores[*lost_index].is_in_service())
     missing_entries[*lost_index] = "";
-    add_store_loss(*lost_index, statements);
-  }
+  if (lost_index && may_have_single_copies(recorded.copy_counts)) add_lost_heads(*lost_index, known, statements);
   if (missing_entries.empty()) return faulty_indices;
   for (const StoreRow& row : adopted.stores) {
     if (!row.is_in_service())

@@ -28,7 +28,7 @@ Result<> import_store(Database& database, const CatalogLocation& location, const
                    database.run_read({{"SELECT 1 FROM stores WHERE store_id = $1 AND imported_epoch < $2",
                                        {store_index, state.epoch}},
                                       {"SELECT node_id, session_id, nonce, state FROM sessions WHERE session_id < $2"
-                                       " AND (state = 'closed' OR $1 IN (store_id, archive_store_id))",
+                                       " AND (state = 'closed' OR store_id = $1)",
                                        {store_index, end_session_id}}}));
   if (results[0].rows.empty()) return {};
   RETURN_IF_ERROR(record_epoch(database, location, state, store_index));
@@ -63,6 +63,17 @@ Result<> close_earlier_sessions(Database& database, BlobStore& store, const Cata
                                        {store_index, state.epoch << kSessionSequenceBits}}));
   for (const SqlRow& row : rows) RETURN_IF_ERROR(closer.close_session(parse_session_name(row)));
   return {};
+}
+
+/// Gives up the sessions of lost and retired stores. It follows the import, because another store may have an archive.
+Result<> close_sessions_without_store(Database& database, const CatalogState& state) {
+  if (std::ranges::all_of(state.stores, &StoreRow::is_in_service)) return {};
+  constexpr char kCondition[] =
+      "WHERE state <> 'closed' AND store_id IN (SELECT store_id FROM stores WHERE stores.state IN ('lost', 'retired'))";
+  return write_in_epoch(
+      database, state.epoch,
+      {{fmt::format("DELETE FROM claims WHERE session_id IN (SELECT session_id FROM sessions {})", kCondition)},
+       {fmt::format("UPDATE sessions SET state = 'closed' {}", kCondition)}});
 }
 
 /// A check reads only the latest entries, so this node objects only if it has the one that the adoption misses.
@@ -378,6 +389,7 @@ Result<> Recovery::finish_epoch(const CatalogState& state, BatchResults results)
   };
   RETURN_IF_ERROR(
       run_step([&](std::size_t index) { return import_store(database_, locations_[index], state, index); }));
+  RETURN_IF_ERROR(close_sessions_without_store(database_, state));
   // Only now does the catalog have every claim that can exclude another.
   RETURN_IF_ERROR(run_step(
       [&](std::size_t index) { return close_earlier_sessions(database_, *locations_[index].store, state, index); }));

@@ -90,7 +90,7 @@ class Recovery {
   Result<CatalogState> change_store(CatalogState state, const StoreRow& row, const KnownStores& known, WallTime now,
                                     Statements statements = {});
   Result<RecordedStores> read_epoch_records(const CatalogState& state, std::optional<std::size_t> lost_index);
-  /// Gives up the sessions and the copies of a store.
+  /// Gives up the uploads and the copies of a store. The recovery of the epoch closes its sessions.
   static void add_store_loss(std::size_t store_index, Statements& statements);
   /// For a store that gets a new identity.
   Result<> add_loss_statements(std::size_t store_index, const KnownStores& known, Statements& statements);

@@ -50,6 +50,13 @@ void add_winner_import(const Proposal& proposal, FileOutcome outcome, const File
   if (is_missing) statements.push_back(make_statement(kMissingFileImport, proposal));
 }
 
+Statement make_session_fence(const SessionName& session, std::size_t store_index) {
+  return {
+      "INSERT INTO sessions VALUES ($1, $2, $3, $4, 'fenced', 0, 0, 0, 0, '', $2, 0)"
+      " ON CONFLICT (session_id) DO UPDATE SET state = 'fenced' WHERE sessions.state = 'open'",
+      {get_session_id(session), store_index, session.node, session.nonce}};
+}
+
 Statement make_gap_insertion(const std::string& key, const SessionName& session, std::size_t store_index) {
   return {"INSERT INTO journal_gaps VALUES ($1, $2, $3) ON CONFLICT DO NOTHING",
           {key, get_session_id(session), store_index}};
@@ -81,9 +88,7 @@ Result<SqlRow> SessionCloser::fence_session(const SessionName& session) {
   ASSIGN_OR_RETURN(
       const StatementResults results,
       run_transaction(session,
-                      {{"INSERT INTO sessions VALUES ($1, $2, $3, $4, 'fenced', 0, 0, 0, 0, '', $2, 0)"
-                        " ON CONFLICT (session_id) DO UPDATE SET state = 'fenced' WHERE sessions.state = 'open'",
-                        {id, store_row_.identity.index, session.node, session.nonce}},
+                      {make_session_fence(session, store_row_.identity.index),
                        {"SELECT settled_entry, last_entry, state FROM sessions WHERE session_id = $1", {id}}}));
   return results[1].rows.at(0);
 }

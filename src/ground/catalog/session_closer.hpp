@@ -42,6 +42,8 @@ class SessionCloser {
 /// Adds the statements that give the file ID of `proposal` its row, in place of that of an earlier claim.
 void add_winner_import(const Proposal& proposal, FileOutcome outcome, const FileOrigin& origin, bool is_missing,
                        FileInsertions& insertions, Statements& statements);
+/// Creates the row of a session that the catalog lacks.
+Statement make_session_fence(const SessionName& session, std::size_t store_index);
 Statement make_gap_insertion(const std::string& key, const SessionName& session, std::size_t store_index);
 /// `row` starts with the columns node_id, session_id and nonce of the table `sessions`.
 SessionName parse_session_name(std::span<const SqlValue> row);

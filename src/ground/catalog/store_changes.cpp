@@ -60,11 +60,7 @@ Result<> redirect_exported_logs(Database& database, BlobStore& store, const Cata
 
 void Recovery::add_store_loss(std::size_t store_index, Statements& statements) {
   add_upload_removal(store_index, statements);
-  statements.insert(
-      statements.end(),
-      {{"DELETE FROM claims WHERE session_id IN (SELECT session_id FROM sessions WHERE store_id = $1)", {store_index}},
-       {"UPDATE sessions SET state = 'closed' WHERE store_id = $1", {store_index}},
-       make_copy_invalidation(store_index, /*is_loss=*/true)});
+  statements.push_back(make_copy_invalidation(store_index, /*is_loss=*/true));
 }
 
 Result<> Recovery::set_copy_count(const std::string& tenant, std::optional<std::uint32_t> count,
