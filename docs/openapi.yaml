@@ -261,7 +261,7 @@ paths:
           description: >-
             `catalog`, and the array `stores`, with `location`, `state` (active, draining, retired or lost),
             `unresolved_files`, and `id`, `generation` and `fault`, which may be null; `copies`, `tenant_copies`, and
-            `degraded_files`, the number of files that lack a copy.
+            `degraded_files`, the number of files that lack a copy. `copies` and `degraded_files` are null while they are unknown.
           content: { application/json: { schema: { type: object } } }
         default: { $ref: "#/components/responses/Error" }
     post:

@@ -61,6 +61,7 @@ def destroy_store(store):
 def start_pair(fleet, *file_ids):
     """Returns the ground node and its two stores. The first one has the files, and the second their copies."""
     ground = start_chain(fleet)
+    wait_for_link(ground)
     assert "store add" in run_store_command(ground, "copies", "2", exit_code=6).stderr
     stores = [fleet.store_directory, add_directory(fleet, ground, "added")]
     assert run_store_command(ground, "copies", "2").stdout.startswith("New files of the fleet get 2 copies. The nodes")
@@ -105,7 +106,7 @@ def test_no_promise_breaks_when_stores_are_added_retired_and_destroyed_under_loa
             wait_until(lambda: len(list_released_ids(lost)) > 30)
             untaken_ids = list_released_ids(lost)
             destroy_store(lost)
-            wait_until(lambda: get_degraded_count(first) >= len(untaken_ids))
+            wait_until(lambda: (get_degraded_count(first) or 0) >= len(untaken_ids))
             run_store_command(first, "retire", "1", "--lost")
             second.stop(signal.SIGKILL)
             second.start()
@@ -130,6 +131,17 @@ def test_nothing_is_acknowledged_while_only_one_store_works(fleet):
     wait_for_receipt(fleet, "second")
     assert len(list_copies(stores[0]) + list_copies(stores[1])) >= 2
     wait_until(lambda: ground.get_faults() == {} and get_degraded_count(ground) == 0)
+
+
+def test_node_without_its_catalog_reports_no_count_of_degraded_files(fleet):
+    ground, _ = start_pair(fleet, "scene")
+    wait_until(lambda: get_degraded_count(ground) == 0)
+    remove_catalog(fleet)
+    wait_until(lambda: "copies: 2; an unknown number of files" in run_store_command(ground, "show").stdout)
+    ground.stop()
+    ground.start()
+    assert ground.send_request("GET", "/v1/stores").json["copies"] is get_degraded_count(ground) is None
+    assert "copies" not in run_store_command(ground, "show").stdout
 
 
 def test_store_that_hangs_delays_no_file_beside_two_others(fleet):
@@ -229,9 +241,10 @@ def test_count_of_a_tenant_overrides_that_of_the_fleet(fleet):
     run_store_command(ground, "copies", "1", "--tenant", TENANT)
     assert f"copies: 2, 1 for {TENANT};" in run_store_command(ground, "show").stdout
     send_file(fleet, "single", "--wait")
-    run_store_command(ground, "copies", "default", "--tenant", TENANT)
+    assert list_copies(stores[0]) + list_copies(stores[1]) == []
+    run_store_command(ground, "copies", "default", "--tenant", TENANT)  # The nodes then copy "single" too.
     send_file(fleet, "double", "--wait")
-    assert [path.name.partition(".")[0] for store in stores for path in list_copies(store)] == ["double"]
+    assert [path.name.partition(".")[0] for store in stores for path in list_copies(store)].count("double") == 1
 
 
 @pytest.mark.parametrize("fault", ["damaged", "down", "lost"])

@@ -67,9 +67,11 @@ Result<std::string> show_stores(const StoreOptions& options) {
   for (const Json tenants = answer.value("tenant_copies", Json::object());
        const auto& [tenant, count] : tenants.items())
     counts += fmt::format(", {} for {}", count.dump(), tenant);
-  if (const auto degraded_count = answer.value("degraded_files", std::uint64_t{0});
-      answer.value("copies", 1) > 1 || !counts.empty() || degraded_count > 0) {
-    output += fmt::format("copies: {}{}; {} files lack one\n", answer.value("copies", 1), counts, degraded_count);
+  const Json fleet_count = answer.value("copies", Json());
+  if (const Json degraded_count = answer.value("degraded_files", Json());
+      fleet_count > 1 || !counts.empty() || degraded_count > 0) {
+    output += fmt::format("copies: {}{}; {} files lack one\n", fleet_count.dump(), counts,
+                          degraded_count.is_null() ? "an unknown number of" : degraded_count.dump());
     warn_about_shared_volumes(stores);
   }
   for (std::size_t index = 0; index < stores.size(); ++index) {

@@ -36,11 +36,14 @@ Result<HttpResponse> list_stores(StoreSupervisor& supervisor, TaskQueue& tasks, 
     for (const StoreReport& report : supervisor.get_reports()) stores.push_back(to_store_json(report));
     CopyCounts counts = supervisor.get_copy_counts();
     const auto fleet_count = counts.extract("");
+    const bool is_current = supervisor.has_copy_report();
     return dump_json(Json{{"catalog", supervisor.get_database()->get_name()},
                           {"stores", std::move(stores)},
-                          {"copies", fleet_count ? fleet_count.mapped() : 1},
+                          {"copies", fleet_count  ? Json(fleet_count.mapped())
+                                     : is_current ? Json(1)
+                                                  : Json()},
                           {"tenant_copies", counts},
-                          {"degraded_files", supervisor.get_degraded_file_count()}});
+                          {"degraded_files", is_current ? Json(supervisor.get_degraded_file_count()) : Json()}});
   };
   ASSIGN_OR_RETURN(const std::string body, tasks.await_result<std::string>(encode_stores));
   return HttpResponse{.body = body + '\n'};

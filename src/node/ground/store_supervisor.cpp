@@ -98,6 +98,9 @@ void StoreSupervisor::poll_catalog() {
   monitor_->set_closed(guard_.is_closed());
   const CatalogReport report = guard_.get_report();
   if (!report.fault) copy_counts_ = report.copy_counts;
+  const auto is_open = [](const StoreReport& store) { return store.identity.has_value(); };
+  if (report.fault || copy_counts_.empty())
+    has_copy_report_ = !report.fault && std::ranges::any_of(report.stores, is_open);
   monitor_->set_failed_store_count(
       std::ranges::count_if(report.stores, [](const StoreReport& store) { return store.fault.has_value(); }),
       poll_time_);
@@ -126,6 +129,7 @@ void StoreSupervisor::start_check(PeriodicCheck& check, TimePoint now) {
 void StoreSupervisor::start_repair(TimePoint now, WallTime wall_time) {
   repair_time_.reset();
   const auto finish_repair = [this](const Result<CopyReport>& report, TimePoint finish_time) {
+    has_copy_report_ |= report.has_value();
     copy_report_ = report ? *report : CopyReport{copy_report_.degraded_file_count, report.error()};
     repair_time_ = finish_time + (copy_report_.has_more ? 0s : kCheckInterval);
   };

@@ -61,6 +61,8 @@ class StoreSupervisor {
   [[nodiscard]] const CopyCounts& get_copy_counts() const { return copy_counts_; }
   /// Returns the number of files with fewer copies than they should have, as of the last check.
   [[nodiscard]] std::uint64_t get_degraded_file_count() const { return copy_report_.degraded_file_count; }
+  /// False until the node has read both of the above from the catalog, and again after a fault of the catalog.
+  [[nodiscard]] bool has_copy_report() const { return has_copy_report_; }
   void add_faults(std::vector<ComponentFault>& faults) const;
 
  private:
@@ -94,6 +96,7 @@ class StoreSupervisor {
   std::vector<PeriodicCheck*> store_checks_;  // By store index.
   CopyCounts copy_counts_;
   CopyReport copy_report_;
+  bool has_copy_report_ = false;
   OptionalTime repair_time_ = TimePoint();  // nullopt during a repair. It counts only while copy_counts_ is not empty.
   KnownStores passed_stores_;
   std::optional<std::uint64_t> passed_version_;
