@@ -32,6 +32,7 @@ std::optional<ChecksumLine> parse_line(std::string_view line) {
     name = line.substr(0, line.rfind(')'));
     digits = line.substr(name.size());
     if (!remove_prefix(digits, ") = ") && !remove_prefix(digits, ")= ")) return std::nullopt;
+    digits = digits.substr(0, digits.find_last_not_of(" \t") + 1);
   } else if (!name.empty()) {
     if (!remove_prefix(name, " ") && !remove_prefix(name, "\t")) return std::nullopt;
     if (!remove_prefix(name, " ")) remove_prefix(name, "*");  // The flag of text or binary mode.

@@ -24,6 +24,7 @@ TEST(ChecksumFormatTest, ReadsTheLinesOfEachTool) {
                                                             {"SHA256 (a (1) = b) = {1}\n", "a (1) = b"},
                                                             {"\\SHA256 (a\\\\b) = {0}\n", "a\\b"},
                                                             {"SHA2-256(scene)= {0}\n", "scene"},
+                                                            {"SHA256 (scene) = {0} \r\n", "scene"},
                                                             {"{0}  -\n", ""},
                                                             {"{0}\n", ""}};
   for (const auto& [pattern, name] : cases)
