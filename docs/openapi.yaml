@@ -461,6 +461,7 @@ paths:
       summary: On a ground node, get the latest time that a ground node has given a release. `keys revoke` dates no revocation before it.
       parameters:
         - { name: node_id, in: query, required: true, schema: { type: integer } }
+        - { name: since, in: query, description: "Ignore earlier releases, which is much faster. As for getFleetUsage.", schema: { type: string } }
       responses:
         "200":
           description: "`time_ms` is Unix time, or 0 without a release. `store_error` is present if the catalog was not read."

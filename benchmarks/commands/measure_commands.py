@@ -84,7 +84,7 @@ class Benchmark:
         self.timer.time_gets(self.ground, "/v1/releases", "/v1/releases?order=log", "/v1/releases?satellite=sat-7",
                              "/v1/releases?metadata.band=2", "/v1/releases?product=order-1000", "/v1/usage",
                              f"/v1/releases/first?tenant={TENANT}", "/v1/fleet/usage?since=24h", "/v1/stores",
-                             "/v1/stores/losses", "/v1/fleet/latest-release?node_id=3")
+                             "/v1/stores/losses", "/v1/fleet/latest-release?node_id=3&since=1m")
         filters = "--since 1h", "--tenant tenant-7", "--tenant tenant-7 --json", "--satellite sat-7"
         self.timer.time_queries(*(f"releases list {option}" for option in filters), "releases list --product order-9",
                                 f"releases list --tenant {TENANT} first",

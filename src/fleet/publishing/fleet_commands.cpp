@@ -6,6 +6,7 @@
 #include "api/client/remote_status.hpp"
 #include "api/client/text_table.hpp"
 #include "base/core/format_units.hpp"
+#include "base/core/timestamp.hpp"
 #include "fleet/authority/key_directory.hpp"
 #include "fleet/documents/plan_amendment.hpp"
 #include "fleet/publishing/plan_check.hpp"
@@ -18,10 +19,12 @@ using Json = nlohmann::ordered_json;
 
 constexpr std::size_t kChunksPerRequest = 256;
 
-/// Returns the epoch if the ground node `id` has released no file, or with a warning if the query fails.
-WallTime fetch_latest_release_time(HttpClient& client, NodeId id) {
+/// Returns the epoch if the ground node `id` has dated no release from `start_time` on, or with a warning if the query
+/// fails.
+WallTime fetch_latest_release_time(HttpClient& client, NodeId id, WallTime start_time) {
   const Result<Json> response =
-      client.send_get(fmt::format("/v1/fleet/latest-release?node_id={}", id)).and_then(parse_json_object);
+      client.send_get(fmt::format("/v1/fleet/latest-release?node_id={}&since={}", id, format_timestamp(start_time)))
+          .and_then(parse_json_object);
   const std::string error = response ? response->value("store_error", "") : response.error().message;
   if (!error.empty()) {
     fmt::print(stderr,
@@ -236,7 +239,8 @@ Result<> publish_revocations(const FleetOptions& options, std::span<const std::s
   const WallTime revocation_time = get_fleet_time(fetch_report(client).value_or(report));
   for (const auto& [id, name] : revoked_names) {
     // A ground node whose clock was ahead has dated its releases in the future.
-    const WallTime release_time = ground_ids.contains(id) ? fetch_latest_release_time(client, id) : WallTime();
+    const WallTime release_time =
+        ground_ids.contains(id) ? fetch_latest_release_time(client, id, revocation_time - 1s) : WallTime();
     RETURN_IF_ERROR(keys.record_revocation({.id = id, .name = name}, std::max(revocation_time, release_time)));
     printer.add_line(fmt::format("Revoked {} (ID {})", name, id));
     printer.json["revoked"].push_back({{"id", id}, {"name", name}});

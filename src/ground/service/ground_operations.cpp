@@ -186,9 +186,10 @@ struct GroundOperations::State {
     RETURN_IF_ERROR(get_required_parameter(request, "node_id"));
     ASSIGN_OR_RETURN(const NodeId id,
                      get_number_parameter(request, "node_id", NodeId{0}, std::numeric_limits<NodeId>::max()));
+    ASSIGN_OR_RETURN(const Period period, parse_period(request.find_parameter("since"), std::nullopt, ""));
     nlohmann::json response;
-    const Result<WallTime> time =
-        store_caller.run_call(std::bind_front(&GroundRecords::find_latest_release_time, &ground_records, id));
+    const Result<WallTime> time = store_caller.run_call(
+        std::bind_front(&GroundRecords::find_latest_release_time, &ground_records, id, period.start_time));
     if (!time) response["store_error"] = time.error().message;
     const WallTime latest_time = time.value_or(WallTime());
     response["time_ms"] = std::chrono::ceil<std::chrono::milliseconds>(latest_time.time_since_epoch()).count();
@@ -437,7 +438,7 @@ void GroundOperations::add_routes(HttpRouter& router) {
   add_route("GET", "/v1/fleet/links", {}, &State::list_links);
   add_route("GET", "/v1/fleet/tenants", {}, &State::list_tenants);
   add_route("GET", "/v1/fleet/usage", {"since", "until"}, &State::get_usage);
-  add_route("GET", "/v1/fleet/latest-release", {"node_id"}, &State::get_latest_release);
+  add_route("GET", "/v1/fleet/latest-release", {"node_id", "since"}, &State::get_latest_release);
   add_route("GET", "/v1/fleet/transfers", {"node", "tenant", "state", "contains", "limit"}, &State::list_transfers);
   add_route("GET", "/v1/fleet/transfers/{file_id}", {"tenant"}, &State::find_transfers);
   add_route("GET", "/v1/fleet/search", {"node", "tenant", "contains", "limit"}, &State::search_transfers);

@@ -46,15 +46,16 @@ Result<std::vector<LedgerRecord>> GroundRecords::read_final_records(const FileKe
   return records;
 }
 
-Result<WallTime> GroundRecords::find_latest_release_time(NodeId node_id) {
+Result<WallTime> GroundRecords::find_latest_release_time(NodeId node_id, WallTime start_time) {
   ASSIGN_OR_RETURN(
       const auto rows,
       query_tenants(std::nullopt,
                     "SELECT time, certificate FROM (SELECT MAX(latest.release_time) AS time, certificate_id FROM"
-                    " (SELECT release_time, file_number FROM releases WHERE tenant = $1 ORDER BY release_time DESC"
-                    " LIMIT $2) AS latest JOIN files USING (file_number) GROUP BY certificate_id) AS signers"
+                    " (SELECT release_time, file_number FROM releases WHERE tenant = $1 AND release_time >= $3"
+                    " ORDER BY release_time DESC LIMIT $2) AS latest JOIN files USING (file_number) GROUP BY "
+                    "certificate_id) AS signers"
                     " JOIN certificates USING (certificate_id)",
-                    {kLatestReleaseCount}));
+                    {kLatestReleaseCount, to_unix_microseconds(start_time)}));
   WallTime latest_time;
   for (const SqlRow& row : rows) {
     // The session of a migrated release has no node.

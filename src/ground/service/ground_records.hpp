@@ -21,8 +21,8 @@ class GroundRecords {
   Result<> record_event(const std::string& name);
   /// Returns the published releases and the cancellations of a file ID. An empty `key.tenant` selects all tenants.
   Result<std::vector<LedgerRecord>> read_final_records(const FileKey& key);
-  /// Returns the latest time of a release by the node `node_id`, or the epoch.
-  Result<WallTime> find_latest_release_time(NodeId node_id);
+  /// Returns the latest time of a release by the node `node_id` from `start_time` on, or the epoch.
+  Result<WallTime> find_latest_release_time(NodeId node_id, WallTime start_time);
   /// Returns the response of /v1/fleet/usage.
   Result<std::string> read_usage(const std::optional<std::string>& start_time,
                                  const std::optional<std::string>& end_time);
