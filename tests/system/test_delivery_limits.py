@@ -12,7 +12,6 @@ from test_tenant_delivery import TenantFixture, read_tree
 site = test_tenant_delivery.site
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a release does not say that it is a marker")
 def test_marker_of_a_watch_is_delivered_after_its_file(fleet, monkeypatch):
     monkeypatch.setattr(fleet, "start_nodes", lambda: None)
     site = TenantFixture(fleet)
@@ -23,11 +22,18 @@ def test_marker_of_a_watch_is_delivered_after_its_file(fleet, monkeypatch):
     (directory / "scene").write_text("pixels")
     wait_until(lambda: (directory / "scene.done").write_text("complete")
                and (directory / "scene.done").stat().st_ctime_ns > (directory / "scene").stat().st_ctime_ns)
+    wait_until(lambda: list(site.directory.glob(f"store/{TENANT}/*/scene.done")))
     wait_until(lambda: len(site.run_releases("list", "--since", "1h")) >= 2, interval_s=0.2)
     [path] = site.directory.glob(f"store/{TENANT}/*/scene")
     path.write_text("damage")
     site.run_releases("deliver", "--to", "inbox", exit_code=1)
     assert os.listdir(site.inbox) == []
+    site.source.send_files("--wait", "--name", "scene.ok", "-", input="plain")
+    site.run_releases("deliver", "--to", "inbox", exit_code=1)
+    assert os.listdir(site.inbox) == ["scene.ok"]  # Only a marker waits.
+    path.write_text("pixels")
+    file_ids = site.run_releases("deliver", "--to", "inbox")
+    assert len(file_ids) == 2 and file_ids[0] == path.parent.name and (site.inbox / "scene.done").exists()
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a rename that can replace a file remains")

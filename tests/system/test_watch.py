@@ -61,7 +61,7 @@ def test_bad_entries_are_reported_once(fleet: LocalFleet) -> None:
     assert len(source.read_log_events("watch_entry_rejected")) == 4
     assert len(os.listdir(directory / "sub")) == 4
     status = source.run_client("status").stdout
-    assert "4 rejected" in status and "rejected sub/line?break: " in status
+    assert "4 blocked" in status and "rejected sub/line?break: " in status
     (directory / "sub").rename(fleet.directory / "removed")
     wait_until(lambda: source.get_report()["intake"]["watch_blocked_entries"] == 0)
 

@@ -28,7 +28,7 @@ std::string describe_port(const PortStatistics& port) {
 
 std::string format_watch_report(const WatchReport& watch) {
   std::string text = fmt::format("watch {}: {} pending", watch.directory, watch.pending_count);
-  if (watch.rejected_count > 0) text += fmt::format(", {} rejected", watch.rejected_count);
+  if (watch.rejected_count > 0) text += fmt::format(", {} blocked", watch.rejected_count);
   if (watch.ignored_count > 0) text += fmt::format(", {} ignored", watch.ignored_count);
   for (const WatchEntryReport& entry : watch.entries) {
     text += "\n  " + mask_control_characters(fmt::format("{} {}: {}", entry.state, entry.name, entry.reason));

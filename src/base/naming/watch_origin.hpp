@@ -6,6 +6,9 @@
 
 namespace crossflow {
 
+/// The metadata of a watch's marker. Its value names the covered file or directory, and is empty for the whole tree.
+inline constexpr const char* kCoveredNameKey = "crossflow.covers";
+
 struct WatchOrigin {
   std::uint64_t watch_id = 0;  ///< Identifies the tenant and the directory. 0 if no watch has submitted the file.
   /// The spool sequence of the file's first copy, if this copy has replaced a damaged one. Otherwise 0.

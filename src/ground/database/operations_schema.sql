@@ -64,6 +64,8 @@ CREATE INDEX IF NOT EXISTS unsaved_deliveries ON deliveries (tenant, sequence)
   WHERE backup_stamp <> repetition_count * 4 + CASE WHEN queue IS NULL THEN 3 WHEN queue = 'removal' THEN 2 ELSE 1 END;
 CREATE INDEX IF NOT EXISTS delivery_queues ON deliveries (tenant, queue, store_id, size_class, ready_time, sequence)
   WHERE queue IS NOT NULL;
+CREATE INDEX IF NOT EXISTS unannounced_deliveries ON deliveries (tenant, sequence)
+  WHERE location IS NULL AND queue IS NOT NULL;
 CREATE INDEX IF NOT EXISTS product_members ON deliveries (tenant, product) WHERE product <> '';
 
 CREATE TABLE IF NOT EXISTS delivery_products (

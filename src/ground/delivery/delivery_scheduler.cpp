@@ -40,8 +40,8 @@ Result<bool> DeliveryScheduler::run_step(TimePoint now, WallTime wall_time) {
            std::ranges::all_of(lanes_, [](const auto& entry) { return entry.second.is_idle(); });
   };
   if (!settings_.repeats_failures && is_idle()) {
-    // A job can create work for another lane, so the passes repeat until they start none.
-    if (!std::exchange(has_started_jobs_, false)) return poll_result_.map([] { return false; });
+    // A job can create work for another lane, so the passes repeat until all of their jobs are deferred.
+    if (!std::exchange(needs_further_pass_, false)) return poll_result_.map([] { return false; });
     for (auto& [key, lane] : lanes_) lane.pass_time = TimePoint::min();
   }
   start_passes(now);
@@ -115,7 +115,7 @@ void DeliveryScheduler::start_passes(TimePoint now) {
     lane.pass_time = settings_.repeats_failures ? now + interval : TimePoint::max();
     lane.position = {0, lane.kind <= LaneKind::ProductCompletion ? SqlValue("") : SqlValue(0)};
     lane.is_at_end = false;
-    has_started_jobs_ |= lane.kind == LaneKind::Retry && !may_time_out;
+    needs_further_pass_ |= lane.kind == LaneKind::Retry && !may_time_out;
   }
 }
 
@@ -185,13 +185,12 @@ void DeliveryScheduler::start_jobs(const CatalogReader& reader) {
     for (; !lane.rows.empty() && lane.job_count < lane.max_job_count; lane.rows.pop_front()) {
       const auto job = jobs_.insert(jobs_.end(), {&lane, lane.rows.front()[1].get_variant()});
       const auto run = [this, job, reader, kind = lane.kind, row = std::move(lane.rows.front())] {
-        job->has_succeeded = run_job(reader, kind, row);
+        job->outcome = run_job(reader, kind, row);
         const std::lock_guard lock(mutex_);
         ended_jobs_.push_back(job);
         job_ended_.notify_one();
       };
       ++lane.job_count;
-      has_started_jobs_ = true;
       try {
         if (settings_.thread_count > 0) job->thread = std::jthread(run);
       } catch (const std::system_error&) {
@@ -206,16 +205,25 @@ void DeliveryScheduler::collect_jobs(TimePoint now) {
   std::unique_lock lock(mutex_);
   const auto ended_jobs = std::exchange(ended_jobs_, {});
   lock.unlock();
+  bool has_success = false;
   for (const auto& job : ended_jobs) {
     Lane& lane = *job->lane;
     --lane.job_count;
-    if (job->has_succeeded || settings_.repeats_failures) blocked_keys_.erase(job->key);
+    const bool is_deferred = job->outcome == JobOutcome::Deferred;
+    needs_further_pass_ |= !is_deferred;
+    lane.has_deferred_job |= is_deferred;
+    has_success |= job->outcome == JobOutcome::Succeeded;
+    if (job->outcome != JobOutcome::Failed || settings_.repeats_failures) blocked_keys_.erase(job->key);
     // A success suggests that an outage has ended.
-    if (job->has_succeeded && settings_.repeats_failures && lane.kind != LaneKind::New) {
+    if (job->outcome == JobOutcome::Succeeded && settings_.repeats_failures && lane.kind != LaneKind::New) {
       lane.backoff.reset_delay();
       lane.pass_time = std::min(lane.pass_time, now + lane.backoff.get_delay());
     }
     jobs_.erase(job);
+  }
+  for (auto& [key, lane] : lanes_) {
+    if (has_success && settings_.repeats_failures && std::exchange(lane.has_deferred_job, false))
+      lane.pass_time = std::min(lane.pass_time, now + 1s);
   }
   // The backoff of a rejected event must not delay another product.
   if (settings_.repeats_failures && has_delivered_member_.exchange(false)) {
@@ -224,27 +232,31 @@ void DeliveryScheduler::collect_jobs(TimePoint now) {
   }
 }
 
-bool DeliveryScheduler::run_job(const CatalogReader& reader, LaneKind kind, const SqlRow& row) {
+auto DeliveryScheduler::run_job(const CatalogReader& reader, LaneKind kind, const SqlRow& row) -> JobOutcome {
+  using enum JobOutcome;
   if (kind == LaneKind::Ending) {
     const Result<> result = announce_ending(reader, table_, targets_, row[1].get_text());
     if (!result) settings_.report_failure("event", row[1].get_text(), result.error());
-    return result.has_value();
+    return result ? Succeeded : Failed;
   }
   if (kind <= LaneKind::ProductCompletion) {
     const std::string& product = row[1].get_text();
     const auto event = announce_product(reader, table_, targets_, product, kind == LaneKind::ProductTimeout);
     if (!event) settings_.report_failure("product", product, event.error());
     if (event && *event) settings_.report_product(product, **event);
-    return event.has_value();
+    return event ? Succeeded : Failed;
   }
   Result<DeliveryRow> delivery = DeliveryTable::parse_delivery(reader, row);
-  const Result<bool> result = delivery.and_then([&](DeliveryRow& parsed) -> Result<bool> {
-    return kind == LaneKind::Removal ? remove_file(parsed).map([] { return true; }) : deliver_file(parsed);
+  const Result<JobOutcome> result = delivery.and_then([&](DeliveryRow& parsed) -> Result<JobOutcome> {
+    if (kind == LaneKind::Removal) return remove_file(parsed).map([] { return Succeeded; });
+    ASSIGN_OR_RETURN(const bool must_wait, table_.has_waiting_covered_file(reader, parsed));
+    if (must_wait) return Deferred;
+    return deliver_file(parsed).map([](bool is_finished) { return is_finished ? Succeeded : Failed; });
   });
   if (result) return *result;
   settings_.report_failure(kind == LaneKind::Removal ? "removal" : "",
                            delivery ? delivery->release.record.key.file.file_id : "*", result.error());
-  return false;
+  return Failed;
 }
 
 Result<> DeliveryScheduler::remove_file(const DeliveryRow& delivery) {

@@ -47,6 +47,12 @@ class DeliveryScheduler {
  private:
   enum class LaneKind : std::uint8_t { Ending, ProductTimeout, ProductCompletion, New, Retry, Removal };
 
+  enum class JobOutcome : std::uint8_t {
+    Succeeded,
+    Failed,   ///< The job has reported that, or another process has it.
+    Deferred  ///< It is a marker, and a later pass tries it again.
+  };
+
   /// Makes passes over the rows of one query, whose first two columns order them. The second identifies the job.
   struct Lane {
     LaneKind kind = LaneKind::New;
@@ -58,6 +64,7 @@ class DeliveryScheduler {
     SqlRow position;  // The first two columns of the last row that was read.
     bool is_at_end = true;
     bool has_found_rows = false;             // In this pass.
+    bool has_deferred_job = false;           // Since the last success in any lane.
     TimePoint pass_time = TimePoint::min();  // Of the next pass.
     Backoff backoff{1s, 50s};                // That leaves slack, so that each file is tried once a minute.
 
@@ -67,7 +74,7 @@ class DeliveryScheduler {
   struct Job {
     Lane* lane = nullptr;
     SqlValue::Variant key;
-    bool has_succeeded = false;
+    JobOutcome outcome = JobOutcome::Failed;
     std::jthread thread;
   };
 
@@ -78,8 +85,7 @@ class DeliveryScheduler {
   [[nodiscard]] Statement make_query(const Lane& lane, WallTime wall_time) const;
   void start_jobs(const CatalogReader& reader);
   void collect_jobs(TimePoint now);
-  /// Returns false after a failure, which it has reported, or if another process has the job.
-  bool run_job(const CatalogReader& reader, LaneKind kind, const SqlRow& row);
+  JobOutcome run_job(const CatalogReader& reader, LaneKind kind, const SqlRow& row);
   Result<bool> deliver_file(DeliveryRow& delivery);
   Result<> remove_file(const DeliveryRow& delivery);
 
@@ -95,7 +101,7 @@ class DeliveryScheduler {
   std::atomic<bool> has_delivered_member_ = false;  // Of a product, since the last step.
   bool has_unqueued_releases_ = false;
   bool has_new_work_ = true;  // The last step, or a job since the passes started, may have created some.
-  bool has_started_jobs_ = true;
+  bool needs_further_pass_ = true;
   std::map<std::tuple<LaneKind, std::int64_t, std::size_t>, Lane> lanes_;
   std::set<SqlValue::Variant> blocked_keys_;  // Read and not ended, or failed without repeats_failures.
   std::mutex mutex_;

@@ -1,5 +1,6 @@
 #include "ground/delivery/delivery_table.hpp"
 
+#include "base/naming/watch_origin.hpp"
 #include "ground/catalog/copy_rows.hpp"
 #include "ground/catalog/journal.hpp"
 
@@ -151,6 +152,20 @@ Result<std::optional<DeliveryRow>> DeliveryTable::find_delivery(const CatalogRea
 Result<std::optional<DeliveryRow>> DeliveryTable::find_delivery(const CatalogReader& reader,
                                                                 std::int64_t sequence) const {
   return read_delivery(reader, {make_query("deliveries.sequence = $2"), {tenant_, sequence}});
+}
+
+Result<bool> DeliveryTable::has_waiting_covered_file(const CatalogReader& reader, const DeliveryRow& delivery) const {
+  const std::optional<ReleaseInfo>& marker = delivery.release.record.release;
+  if (!marker || !marker->metadata.contains(kCoveredNameKey) || delivery.state != DeliveryState::Waiting) return false;
+  // The nearest row is the likeliest. '0' follows '/' in ASCII.
+  return reader
+      .read_rows(
+          {"SELECT 1 FROM deliveries WHERE tenant = $1 AND sequence < $2 AND location IS NULL"
+           " AND queue IS NOT NULL AND EXISTS (SELECT 1 FROM files WHERE files.tenant = $1"
+           " AND files.file_id = deliveries.file_id AND outcome <> 'lost' AND satellite = $3"
+           " AND ($4 = '' OR name = $4 OR name > $4 || '/' AND name < $4 || '0')) ORDER BY sequence DESC LIMIT 1",
+           {tenant_, delivery.sequence, marker->satellite, marker->metadata.at(kCoveredNameKey)}})
+      .map([](const auto& rows) { return !rows.empty(); });
 }
 
 Result<DeliveryRow> DeliveryTable::enqueue_file(const CatalogReader& reader, const std::string& file_id) {

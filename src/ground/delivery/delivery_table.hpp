@@ -55,6 +55,8 @@ class DeliveryTable {
   Result<bool> enqueue_releases(const CatalogReader& reader);
   Result<std::optional<DeliveryRow>> find_delivery(const CatalogReader& reader, const std::string& file_id) const;
   Result<std::optional<DeliveryRow>> find_delivery(const CatalogReader& reader, std::int64_t sequence) const;
+  /// Returns whether `delivery` is a watch's marker, and an earlier file that it covers waits for its delivery.
+  Result<bool> has_waiting_covered_file(const CatalogReader& reader, const DeliveryRow& delivery) const;
   /// Gives the release of `file_id` a row unless it has one, and returns that.
   Result<DeliveryRow> enqueue_file(const CatalogReader& reader, const std::string& file_id);
 

@@ -45,6 +45,7 @@ class Submission {
       request_.removal.is_evictable = sidecar->is_evictable.value_or(settings_.removal.is_evictable);
       request_.metadata.insert(sidecar->metadata.begin(), sidecar->metadata.end());
     }
+    if (file_.covered_name) request_.metadata[kCoveredNameKey] = *file_.covered_name;
     if (const Result<> finished = guard_.check_finished(); !finished) {
       if (guard_.get_writer_state() != WriterState::Unknown) return WatchOutcome::Unfinished;
       return make_error(ErrorCode::Conflict, R"({}; grant that capability, or set another completion than "close")",
@@ -122,10 +123,15 @@ class Submission {
 
   Result<WatchOutcome> submit_contents() {
     LocalFile contents = open_contents();
-    ASSIGN_OR_RETURN(const SubmitResponse response,
-                     contents.submit_contents(std::bind_front(environment_.submit_file, request_)));
-    RETURN_IF_ERROR(check_deliverable(response.status));
-    return response.is_duplicate ? WatchOutcome::Duplicate : WatchOutcome::Accepted;
+    const Result<SubmitResponse> response =
+        contents.submit_contents(std::bind_front(environment_.submit_file, request_));
+    // Version 0.3.0 has accepted its markers without that key.
+    if (!response && response.error().code == ErrorCode::Conflict && request_.metadata.erase(kCoveredNameKey) > 0 &&
+        reader_.rewind_contents())
+      return submit_contents();
+    RETURN_IF_ERROR(response);
+    RETURN_IF_ERROR(check_deliverable(response->status));
+    return response->is_duplicate ? WatchOutcome::Duplicate : WatchOutcome::Accepted;
   }
 
   /// Prefers any ID under which this version of the file was accepted, so that it is released once.

@@ -22,9 +22,12 @@ void StoreScheduler::hedge_stalled_batches(TimePoint now) {
   std::vector<RunningJob> stalled_jobs;
   for (const auto& [id, running] : running_jobs_) {
     const SegmentJob& job = *running.job;
+    // report_stalled_stores() handles a file of several segments, unless its first call has not shown its store.
+    const bool is_single = job.segment_class == SegmentClass::SingleSegment;
     // If the catalog is the cause, a hedge adds load, and its claim revokes that of a call that would finish sooner.
-    if (job.segment_class != SegmentClass::SingleSegment || now - job.start_time < catalog_duration) continue;
-    const StallDetector& detector = job.tasks.front().hedge_count == 0 ? small_file_stalls_ : stalls_;
+    if (now - job.start_time < catalog_duration || (!is_single && find_content_store_index(job.get_first_file())))
+      continue;
+    const StallDetector& detector = is_single && job.tasks.front().hedge_count == 0 ? small_file_stalls_ : stalls_;
     if (detector.is_stalled(std::nullopt, now - job.start_time) && std::ranges::any_of(job.tasks, may_hedge))
       stalled_jobs.push_back(running);
   }

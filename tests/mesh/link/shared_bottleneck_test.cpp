@@ -330,6 +330,17 @@ TEST(SharedBottleneckTest, BackhaulRegainsItsRateAfterALongQueueDrains) {
   }
 }
 
+// Expected to fail: the minimum round trip follows a queue that grows for longer than its period.
+TEST(SharedBottleneckTest, InFlightLimitOfABackhaulDoesNotGrowWithAQueue) {
+  LinkPair pair({.conditions = {10_mbps, 15ms}, .receiver_role = Role::Ground});
+  pair.measure_efficiency(5s);
+  Duration queueing_delay{};
+  pair.forward.next_hop = [&](ByteCount /*byte_count*/, TimePoint now) { return std::optional(now + queueing_delay); };
+  for (; queueing_delay < 3s; queueing_delay += 5ms) pair.measure_efficiency(100ms);
+  const double queued_data_s = pair.measure_efficiency(5s) * to_seconds(queueing_delay);  // At the link's rate.
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(queued_data_s, 0.5), "queued_data_s");
+}
+
 TEST(SharedBottleneckTest, BackhaulRegainsItsRateAfterItsDelayRises) {
   LinkPairOptions options{.conditions = {40_mbps, 20ms}, .receiver_role = Role::Ground};
   options.settings.poll_interval = 1ms;

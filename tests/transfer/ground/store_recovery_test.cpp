@@ -1,7 +1,5 @@
 // Stores that fail in part: one of several, a nearly full one, or one that refuses a tenant.
 
-#include <gtest/gtest-spi.h>
-
 #include <utility>
 
 #include "tests/transfer/transfer_network.hpp"
@@ -156,14 +154,13 @@ TEST_F(StoreIsolationTest, SmallFilesResumeAfterAnOutageOfAllStoresAlthoughOneHa
   expect_delivery(files);
 }
 
-// Expected to fail: some files of several segments wait until the hung store returns.
 TEST_F(StoreIsolationTest, MixedFilesResumeAfterAnOutageOfAllStoresAlthoughOneHangs) {
   set_faults(std::nullopt, "store");
   const std::vector<TestFile> files = submit_mixed_files(network_, 60);
   network_.run_for(30s);
   set_faults("store-a");
   network_.run_for(20s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(network_.finished_file_ids.size(), files.size()), "finished_file_ids");
+  EXPECT_EQ(network_.finished_file_ids.size(), files.size());
 }
 
 TEST_F(StoreIsolationTest, HangOfAllStoresCausesBackpressureInsteadOfRetransmission) {
