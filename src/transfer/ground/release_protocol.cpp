@@ -119,7 +119,13 @@ std::vector<SegmentResult> ReleaseProtocol::store_segments(std::span<const Decod
   std::size_t file_index = 0;
   for (const auto& [index, segment] : whole_segments) {
     const WholeFile& file = whole_files[file_index];
-    set_store_result(index, records[file_index++].map([&](const LedgerRecord& record) {
+    const Result<LedgerRecord>& result = records[file_index++];
+    // A file that must wait for its tenant's directory is staged, so that its source need not send it again.
+    if (!result && result.error().code == ErrorCode::Conflict) {
+      set_store_result(index, stage_segment(*streams[index].assembly->get_header(), segment, now));
+      continue;
+    }
+    set_store_result(index, result.map([&](const LedgerRecord& record) {
       return to_progress(file.key, {.record = record}, &file.release);
     }));
   }

@@ -1,5 +1,4 @@
 // Faults that appear only once a queue or a history has reached its limit.
-#include <gtest/gtest-spi.h>
 
 #include "tests/transfer/transfer_network.hpp"
 
@@ -57,13 +56,15 @@ TEST(BlockedTenantTest, CausesNoBackpressureAndRepeatsOnlySmallFilesAtGrowingInt
   EXPECT_LE(network.decoded_bytes[files.front().file_id], 5 * files.front().size);
 }
 
-// Expected to fail: a file of one segment is not staged while its tenant's directory is unusable.
 TEST(BlockedTenantTest, SmallFileOfABlockedTenantIsSentOnce) {
   TransferNetwork network({.ground_count = 1});
   block_tenant_directory(network);
   const TestFile file = submit_files(network, 1, 100'000)[0];
   network.run_for(70s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(network.decoded_bytes[file.file_id], file.size), "decoded_bytes");
+  EXPECT_EQ(network.decoded_bytes[file.file_id], file.size);
+  ASSERT_TRUE(network.store_disk.mount_observer()->remove_path("store/alpha"));
+  EXPECT_TRUE(network.deliver_file(file, 10s));
+  EXPECT_EQ(network.decoded_bytes[file.file_id], file.size);
 }
 
 TEST(BlockedTenantTest, DoesNotBlockResumptionOfOtherTenant) {
