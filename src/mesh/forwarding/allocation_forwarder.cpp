@@ -345,8 +345,11 @@ bool AllocationForwarder::send_spare_data(TimePoint now) {
 
 ByteCount AllocationForwarder::send_own_data(std::size_t flow_index, FileChoice file, bool is_express, const Slot& slot,
                                              TimePoint now) {
-  const TimePoint deadline = now + estimate_remaining_time(flow_index, file, slot.rate) -
-                             (is_express ? Duration{} : grants_.get_deadline_advance(flow_index));
+  // A small file that has waited for its grant must not also wait in the queues that the rounds plan for bulk data.
+  const Duration advance =
+      is_small_file(flow_index, file) ? kMaxDeadlineAdvance : grants_.get_deadline_advance(flow_index);
+  const TimePoint deadline =
+      now + estimate_remaining_time(flow_index, file, slot.rate) - (is_express ? Duration{} : advance);
   const ByteCount byte_count =
       start_handoff(slot, take_own_batch(flow_index, slot.max_symbol_count, deadline, is_express, now, file), now);
   grants_.record_sent(flow_index, byte_count, is_express);

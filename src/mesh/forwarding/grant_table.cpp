@@ -18,8 +18,10 @@ std::uint32_t compute_rank(unsigned priority, double byte_count) {
   return (kPriorityCount - 1 - priority) * kRanksPerPriority + compute_size_rank(byte_count);
 }
 
-/// The last class also holds the files that were not visited.
-std::vector<DemandClass> classify_demand(const FlowSource& source, std::size_t flow_index, std::size_t symbol_bytes) {
+/// The last class also holds the files that were not visited, and has the rank of their sum. Small files share the
+/// class before it, because they would otherwise wait behind the tenant's large files on other satellites.
+std::vector<DemandClass> classify_demand(const FlowSource& source, std::size_t flow_index,
+                                         const ForwardingSettings& settings) {
   // Bounds the time for a flow with very many files of one rank.
   constexpr std::size_t kMaxVisitedFiles = 4096;
   std::vector<DemandClass> classes;
@@ -31,10 +33,13 @@ std::vector<DemandClass> classify_demand(const FlowSource& source, std::size_t f
     const auto get_rank = [&] {
       return std::max(compute_rank(priority, byte_count), classes.empty() ? 0 : classes.back().rank);
     };
+    if (classes.size() + 1 == kMaxDemandClasses && unsent_bytes <= settings.express_file_bytes &&
+        get_rank() / kRanksPerPriority == classes.back().rank / kRanksPerPriority)
+      classes.back().rank = get_rank();
     const bool is_new_class = classes.empty() || classes.back().rank != get_rank();
     const bool is_last = (is_new_class && classes.size() + 1 == kMaxDemandClasses) || ++file_count == kMaxVisitedFiles;
     if (is_last) byte_count = remaining_bytes;
-    if (is_new_class || is_last) classes.push_back({get_rank(), static_cast<double>(symbol_bytes)});
+    if (is_new_class || is_last) classes.push_back({get_rank(), static_cast<double>(settings.symbol_bytes)});
     classes.back().bytes += kDemandMargin * byte_count;
     remaining_bytes -= byte_count;
     return !is_last;
@@ -194,7 +199,7 @@ std::vector<FlowState> GrantTable::take_flow_states(Duration transit_time, TimeP
         std::max(0.0, pending_fraction * state.pending_bytes -
                           kTransitDecrementSymbols * static_cast<double>(context_.settings.symbol_bytes));
     flow.sampled_bytes = context_.source.get_flows()[index].unsent_bytes;
-    state.classes = classify_demand(context_.source, index, context_.settings.symbol_bytes);
+    state.classes = classify_demand(context_.source, index, context_.settings);
     state.subtract_grant(flow.quotas[0].count_bytes_due_before(TimePoint::max()),
                          flow.quotas[1].count_bytes_due_before(TimePoint::max()));
     if (state.is_empty()) continue;

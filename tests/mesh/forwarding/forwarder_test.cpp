@@ -59,6 +59,9 @@ class ForwarderTest : public testing::Test, public Egress, public GroundRoutes, 
   Rate get_route_rate(PortIndex port) const override { return scale_capacity(links[port].is_closer ? 1 : 0); }
   std::span<const FlowBacklog> get_flows() const override { return flows; }
   void visit_files(std::size_t flow_index, const FileVisitor& visit) const override {
+    for (const ByteCount byte_count : first_file_sizes) {
+      if (!visit(1, byte_count)) return;
+    }
     if (visit(1, flows[flow_index].unsent_bytes - last_file_bytes) && last_file_bytes > 0) visit(1, last_file_bytes);
   }
   std::optional<WallTime> find_oldest_file_time(std::size_t, TimePoint) const override { return std::nullopt; }
@@ -95,6 +98,7 @@ class ForwarderTest : public testing::Test, public Egress, public GroundRoutes, 
 
   std::array<FakeLink, 2> links;
   std::vector<FlowBacklog> flows;
+  std::vector<ByteCount> first_file_sizes;
   ByteCount last_file_bytes = 0;  ///< If positive, each flow has a second file.
   std::map<std::uint64_t, double> stream_bytes;
   std::vector<BatchHeader> sent_headers;
@@ -117,6 +121,26 @@ TEST_F(ForwarderTest, AShortFileBehindALongOneHasTheRankOfTheLongOne) {
   last_file_bytes = 500'000;
   const std::vector<DemandClass> classes = forwarder.sample_load(now).flows.at(0).classes;
   EXPECT_EQ(classes.back().rank, classes.front().rank);
+}
+
+TEST_F(ForwarderTest, SmallFilesOfManySizesDoNotGetTheRankOfALargeFile) {
+  add_flow();
+  first_file_sizes = {10'000, 20'000, 40'000, 80'000, 160'000, 320'000};
+  const std::vector<DemandClass> classes = forwarder.sample_load(now).flows.at(0).classes;
+  ASSERT_EQ(classes.size(), kMaxDemandClasses);
+  EXPECT_EQ(classes[2].rank % kRanksPerPriority, compute_size_rank(320'000));
+  EXPECT_NEAR(classes[2].bytes, 600'000, 10'000);
+}
+
+TEST_F(ForwarderTest, AGrantedSmallFileOvertakesBulkDataInLaterQueues) {
+  add_flow(/*is_express=*/true);
+  add_flow();
+  run_rounds(10, {.ports = {{0, scale_capacity(0.8)}}, .grants = {make_grant(0, 0.4), make_grant(1, 0.4)}});
+  std::array<TimePoint, 2> last_deadlines;
+  for (const BatchHeader& header : sent_headers) {
+    if (!header.is_express) last_deadlines.at(header.block.stream_id) = header.deadline;
+  }
+  EXPECT_NEAR(to_seconds(last_deadlines[1] - last_deadlines[0]), to_seconds(kMaxDeadlineAdvance), 0.1);
 }
 
 TEST_F(ForwarderTest, LinksCarryTheirQuotas) {
