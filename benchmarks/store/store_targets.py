@@ -2,7 +2,8 @@
 """Measures how fast one ground node drains several satellites into a store, and prints one JSON object per run.
 
 A case is STORE:FILE_COUNT:FILE_BYTES. The store "s3" is MinIO in memory, behind a proxy that adds 30 ms to each request
-and limits each connection to 90 MB/s. The links have no loss, and the files are spooled before the measurement starts.
+and limits each connection to 90 MB/s. "minio" is the same without the proxy, as on a ground machine with its own store.
+The links have no loss, and the files are spooled before the measurement starts.
 """
 
 import argparse
@@ -40,7 +41,9 @@ WORKLOADS = ["1:1e3", "20000:1e3", "2000:1e6", "80:50e6", "12:500e6", "1:4e9"]
 
 
 @contextmanager
-def attach_s3_store(grounds: list[Node], request_log_path: Path, store_count: int = 1) -> Iterator[None]:
+def attach_s3_store(
+    grounds: list[Node], request_log_path: Path, store_count: int = 1, uses_proxy: bool = True
+) -> Iterator[None]:
     with ExitStack() as cleanup:
         minio = MinioServer(Path(cleanup.enter_context(tempfile.TemporaryDirectory(dir="/dev/shm"))))
         cleanup.callback(minio.kill_process)
@@ -50,10 +53,11 @@ def attach_s3_store(grounds: list[Node], request_log_path: Path, store_count: in
         log = cleanup.enter_context(request_log_path.open("a"))
         proxy = cleanup.enter_context(subprocess.Popen([BINARY.parent / "s3_latency_proxy", *arguments], stdout=log))
         cleanup.callback(proxy.kill)
+        address = f"127.0.0.1:{port}" if uses_proxy else minio.address
         prefixes = [f"/{index}" for index in range(store_count)] if store_count > 1 else [""]
         for ground in grounds:
             ground.settings["store"] = {"locations": [f"s3://{BUCKET}{prefix}" for prefix in prefixes]}
-            ground.environment = minio.client_environment | {"AWS_ENDPOINT_URL_S3": f"http://127.0.0.1:{port}"}
+            ground.environment = minio.client_environment | {"AWS_ENDPOINT_URL_S3": f"http://{address}"}
         with ThreadPoolExecutor(len(grounds)) as executor:
             list(executor.map(Node.start, grounds))
         for ground in grounds:
@@ -129,7 +133,8 @@ def run_case(fleet: LocalFleet, case: str, options: argparse.Namespace) -> dict[
     for index in range(1, options.store_count):
         ground.settings["store"]["locations"].append(fleet.directory / f"store-{index}")
         ground.settings["store"]["locations"][-1].mkdir()
-    with attach_s3_store([ground], request_log_path, options.store_count) if store_kind == "s3" else nullcontext():
+    s3_store = attach_s3_store([ground], request_log_path, options.store_count, uses_proxy=store_kind == "s3")
+    with nullcontext() if store_kind == "directory" else s3_store:
         fleet.start_nodes()
         if options.copies > 1:
             wait_until(lambda: ground.send_request("POST", f"/v1/stores/copies?count={options.copies}").status == 200)
