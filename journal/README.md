@@ -124,6 +124,7 @@ Before [One ledger](one-ledger.md), the ledger consisted of files in the stores.
 ## Speed
 
 - [Where the time goes at full size](full-size-runs.md)
+- [The time of every command and route](command-times.md)
 - [Baseline](baseline.md)
 - [Figures of earlier commits](earlier-figures.md)
 - [What limits one node](node-speed.md)
