@@ -235,7 +235,7 @@ The column "Ten times, before" had 1,000,000 releases, so it understates the cas
 | `report simulated` |  | 0.048 | 23, 0 |  | 0.049 | 23, 0 | 0 |
 | `report simulated --time-table` |  | 0.054 | 22, 0 |  | 0.080 | 22, 0 | 1 |
 | `simulate-faults --threads 1 --count N` |  | 0.357 | 44, 0 |  | 4.734 | 50, 4 | 6 |
-| `simulate-fleets --threads 1 --max-satellites 40 --count N` |  | 3.667 | 48, 0 |  |  | 64, 0 | 4 |
+| `simulate-fleets --threads 1 --max-satellites 40 --count N` |  | 3.667 | 48, 0 |  | 102, exit code 1 | 64, 0 | 4 |
 | `emulate -o emulated -q --duration 2 ...` |  | 7.477 | 33, 0 |  |  |  |  |
 
 Not timed: `GET /v1/local-files/writer`, `POST /v1/fleet/commands`, `POST /v1/stores/resolve`, `POST /v1/stores/skip`, `fleet adopt-spool`, `fleet remove-unidentified`, `fleet send-unidentified`, `fleet send-watched`, `merge`, `spool adopt`, `store migrate`, `store resolve`, `store skip`, `tenant grant`, `tenant revoke`.
