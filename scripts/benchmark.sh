@@ -114,7 +114,7 @@ run_targets_suite() {
   start_simulation full-rate "${seeds[0]}" degraded_small_buffers --duration 62 --drain 0
   for seed in "${seeds[@]}"; do
     "$PYTHON" benchmarks/mesh/write_tenfold_scenarios.py "$output_directory/scenarios" "$seed" "${tenfold_scenarios[@]}"
-    for name in "${tenfold_scenarios[@]}"; do start_simulation tenfold "$seed" "$name" --scale 0.002; done
+    for name in "${tenfold_scenarios[@]}"; do start_simulation tenfold "$seed" "$name" --scale 0.01; done
   done
 }
 

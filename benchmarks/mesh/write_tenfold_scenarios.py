@@ -1,6 +1,6 @@
 """Writes scenarios with ten times the rates and file sizes, as OUTPUT/seedN/NAME (journal/simulated-processors.md).
 
-Satellites and stations have 4 cores. The ground has 32 nodes of 8 cores, and 64 stores of 8 Gbit/s.
+Satellites and stations have 4 cores. The ground has 20 nodes of 16 cores, and 32 stores of 16 Gbit/s.
 `tenfold_burst` adds 1,000 small files a second from 300 tenants to the steady 170 Gbit/s. `tenfold_outage` has the same
 burst, and starts in the last 20 s of a ground outage of three hours, whose files are on board unless a spool was full.
 """
@@ -15,16 +15,17 @@ import numpy as np
 from fleet_profiles import PROFILES, Profile, write_csv, write_scenario
 from write_scenarios import multiply_rates, multiply_size, replace_rows
 
-GROUND_NODE_COUNT = 32
-STORE_COUNT = 64
-# The relay buffer is a node's default for a port of 25 Gbit/s. The intake rate is that of one measured upload.
+GROUND_NODE_COUNT = 20
+STORE_COUNT = 32
+# The relay buffer and the source rate are such a node's defaults. The intake rate is that of one measured upload.
 SETTINGS = f"""backhaul_rate_mbps = 100_000
 relay_buffer_bytes = 468_750_000
 intake_rate_mbps = 10_400
 ground_nodes = {GROUND_NODE_COUNT}
 satellite_cores = 4
+source_rate_mbps = 6000
 station_cores = 4
-ground_cores = 8
+ground_cores = 16
 """
 OUTAGE_END_S = 20
 BURST_START_S = 30
@@ -58,7 +59,7 @@ def write_tenfold_scenario(directory: Path, seed: int) -> None:
     write_scenario(directory, profile, seed)
     replace_rows("links.csv", partial(multiply_rates, 10), directory)
     replace_rows("transfers.csv", partial(multiply_size, 10), directory)
-    stores = [[f"store-{index}", 8000, 50] for index in range(STORE_COUNT)]
+    stores = [[f"store-{index}", 16_000, 50] for index in range(STORE_COUNT)]
     write_csv(directory / "stores.csv", "store rate_mbps sync_ms", stores)
     settings = SETTINGS
     if directory.name in ("tenfold_burst", "tenfold_outage"):

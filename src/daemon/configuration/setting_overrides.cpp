@@ -8,8 +8,8 @@ namespace {
 constexpr std::string_view kRemoteKeys =
     " disabled_features domain express_file_bytes generation_size listen log.format log.level min_segment_bytes mtu"
     " open_loop_loss packet_threads path_count poll_interval_ms ports relay_buffer_bytes round_period_ms"
-    " socket_buffer_bytes spool_bytes striped_file_bytes transmit_start udp_offload watch_completion watches.NAME"
-    " worker_threads ";
+    " socket_buffer_bytes source_rate_mbps spool_bytes striped_file_bytes transmit_start udp_offload watch_completion"
+    " watches.NAME worker_threads ";
 constexpr std::string_view kSeparator = " = ";
 
 }  // namespace

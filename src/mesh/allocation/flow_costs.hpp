@@ -39,6 +39,20 @@ inline void append_link_arcs(const MeshLink& link, std::int64_t cost, BytesPerSe
   arcs.push_back({link.from, link.to, link.capacity - preferred_rate, 3 * cost});
 }
 
+inline bool has_source_limit(const RoundInput& input, const SatelliteState& satellite) {
+  return input.has_strict_order && satellite.max_source_rate > 0 && !satellite.flows.empty();
+}
+
+/// Returns the vertex at which the flows of the satellite with `index` enter the mesh. That is a new one if their rate
+/// has a limit.
+inline std::uint32_t add_source_vertex(const RoundInput& input, std::uint32_t index, std::uint32_t& vertex_count,
+                                       std::vector<FlowArc>& arcs) {
+  const SatelliteState& satellite = input.satellites[index];
+  if (!has_source_limit(input, satellite)) return index;
+  arcs.push_back({vertex_count, index, satellite.max_source_rate, 0, ArcState::InTree});
+  return vertex_count++;
+}
+
 /// A queue's error is corrected over this time, which is twice the delay of that feedback, so the loop does not ring.
 inline double compute_queue_correction_seconds(const RoundInput& input) {
   return 2 * to_seconds(input.activation_delay + 2 * input.period);

@@ -55,7 +55,7 @@ class LocalSolver {
       add_file_arcs(index);
     }
     add_tenant_arcs();
-    const Circulation circulation = solve_circulation(ground_ + 1 + pools_.size(), ground_, arcs_);
+    const Circulation circulation = solve_circulation(vertex_count_, ground_, arcs_);
     round_.output.pivot_count = circulation.pivot_count;
     write_ports(circulation.flows);
     write_grants(circulation.flows);
@@ -81,7 +81,9 @@ class LocalSolver {
   };
 
   Pool& find_or_add_pool(TenantKey tenant) {
-    return pools_.try_emplace(tenant, Pool{static_cast<std::uint32_t>(ground_ + 1 + pools_.size())}).first->second;
+    const auto [pool, is_new] = pools_.try_emplace(tenant, Pool{vertex_count_});
+    vertex_count_ += is_new;
+    return pool->second;
   }
 
   /// Link i has the arcs 2i and 2i + 1.
@@ -129,6 +131,7 @@ class LocalSolver {
     for (const Grant& grant : planned_grants)
       find_or_add_pool(grant.tenant).planned_rate +=
           (grant.next_file_rate + grant.oldest_file_rate).to_bytes_per_second();
+    const std::uint32_t source_vertex = add_source_vertex(input_, index, vertex_count_, arcs_);
     for (FlowState state : input_.satellites[index].flows) {
       if (state.classes.empty() || !satellite.has_path) continue;
       Pool& pool = find_or_add_pool(state.tenant);
@@ -141,7 +144,7 @@ class LocalSolver {
       Flow flow{index, planned != planned_grants.end() ? *planned : Grant{state.tenant}, arcs_.size()};
       if (start_rate > 0 && planned == planned_grants.end()) flow.grant.deadline_advance = kMaxDeadlineAdvance;
       const auto add_arc = [&](std::uint32_t rank, double byte_count) {
-        arcs_.push_back({pool.vertex, index, byte_count / period_, compute_rank_cost(rank)});
+        arcs_.push_back({pool.vertex, source_vertex, byte_count / period_, compute_rank_cost(rank)});
       };
       const std::uint32_t first_rank = state.classes.front().rank / kRanksPerPriority * kRanksPerPriority;
       const double oldest_bytes =
@@ -227,6 +230,7 @@ class LocalSolver {
   const std::vector<bool>& is_member_;
   double period_;
   std::uint32_t ground_;  ///< The satellites' vertices precede this one, and the pools' follow it.
+  std::uint32_t vertex_count_ = ground_ + 1;
   LocalRound round_;
   std::vector<MeshLink> links_;  ///< From the members.
   BytesPerSecond exit_capacity_ = 0;

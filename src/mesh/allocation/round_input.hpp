@@ -88,10 +88,11 @@ struct FlowState {
 
 struct SatelliteState {
   MemberId id = 0;
-  std::vector<LinkState> links;  ///< Sorted by port.
-  std::vector<FlowState> flows;  ///< Sorted by tenant.
-  double queued_bytes = 0;       ///< Relayed data that has been waiting throughout the last round.
-  double max_queue_bytes = 0;    ///< The longest queue that a round may plan.
+  std::vector<LinkState> links;        ///< Sorted by port.
+  std::vector<FlowState> flows;        ///< Sorted by tenant.
+  double queued_bytes = 0;             ///< Relayed data that has been waiting throughout the last round.
+  double max_queue_bytes = 0;          ///< The longest queue that a round may plan.
+  BytesPerSecond max_source_rate = 0;  ///< If positive, the limit of all its flows together.
 
   bool operator==(const SatelliteState&) const = default;
 };

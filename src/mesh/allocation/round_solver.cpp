@@ -65,7 +65,7 @@ class RoundSolver {
     add_queue_arcs();
     add_tenant_arcs();
     add_file_arcs();
-    const Circulation circulation = solve_circulation(ground_ + 1 + pools_.size(), ground_, arcs_);
+    const Circulation circulation = solve_circulation(vertex_count_, ground_, arcs_);
     output_.pivot_count = circulation.pivot_count;
     write_ports(circulation.flows);
     write_grants(circulation.flows);
@@ -146,9 +146,18 @@ class RoundSolver {
         problem.crosslinks.push_back({link.from, link.to, link.capacity});
       }
     }
+    // A limited source is a further satellite, behind a crosslink of that rate.
+    std::vector<std::uint32_t> sources(ground_);
+    for (std::uint32_t index = 0; index < ground_; ++index) {
+      sources[index] = index;
+      if (!has_source_limit(input_, input_.satellites[index])) continue;
+      sources[index] = static_cast<std::uint32_t>(problem.downlink_capacities.size());
+      problem.downlink_capacities.push_back(0);
+      problem.crosslinks.push_back({sources[index], index, input_.satellites[index].max_source_rate});
+    }
     for (const Flow& flow : flows_) {
       const BytesPerSecond demand = (flow.state->get_demand_bytes() + flow.state->express_bytes) / period_;
-      problem.flows.push_back({flow.satellite, flow.tenant, flow.state->weight, flow.state->min_rate, demand});
+      problem.flows.push_back({sources[flow.satellite], flow.tenant, flow.state->weight, flow.state->min_rate, demand});
     }
     for (const TenantRound& tenant : tenants_) problem.remote_usage.push_back(get_remote_usage(tenant.key, 0));
     for (const Flow& flow : flows_) {
@@ -158,9 +167,10 @@ class RoundSolver {
     }
 
     BargainingSolution solution = solve_bargaining(problem);
-    levels_ = std::move(solution.levels);
+    levels_.assign(solution.levels.begin(), solution.levels.begin() + ground_);
     for (std::uint32_t index = 0; index < ground_; ++index) {
-      output_.satellites[index].rate_per_weight = Rate::from_bytes_per_second(std::max(0.0, levels_[index]));
+      output_.satellites[index].rate_per_weight =
+          Rate::from_bytes_per_second(std::max(0.0, solution.levels[sources[index]]));
       output_.satellites[index].max_express_rate = Rate::from_bytes_per_second(kExpressLoad * capacity / ground_);
     }
     levels_.push_back(std::numeric_limits<double>::infinity());
@@ -169,7 +179,7 @@ class RoundSolver {
       const auto [weight, min_rate] = solution.flow_terms[index++];
       TenantRound& tenant = tenants_[flow.tenant];
       tenant.share += rate;
-      if (const double level = std::max(0.0, levels_[flow.satellite]); std::isfinite(level))
+      if (const double level = std::max(0.0, solution.levels[sources[flow.satellite]]); std::isfinite(level))
         tenant.max_share = std::max(tenant.max_share, flow.state->weight * level + flow.state->min_rate);
       pools_[flow.pool].share += rate;
       CutLoad& load = cut_loads_[levels_[flow.satellite]];
@@ -319,12 +329,18 @@ class RoundSolver {
     select_oldest_files();
     std::vector<BytesPerSecond> exit_capacities(ground_);
     for (const MeshLink& link : links_) exit_capacities[link.from] += link.capacity;
+    vertex_count_ = static_cast<std::uint32_t>(ground_ + 1 + pools_.size());
+    std::vector<std::uint32_t> source_vertices;
+    for (std::uint32_t index = 0; index < ground_; ++index) {
+      if (source_vertices.emplace_back(add_source_vertex(input_, index, vertex_count_, arcs_)) != index)
+        exit_capacities[index] = std::min(exit_capacities[index], input_.satellites[index].max_source_rate);
+    }
     if (input_.has_strict_order) assign_early_rates(exit_capacities);
     const std::int64_t rank_cost = input_.has_strict_order ? kRankCost : kWeakRankCost;
     for (Flow& flow : flows_) {
       const auto add_arc = [&](std::uint32_t rank, double byte_count) {
-        arcs_.push_back(
-            {ground_ + 1 + flow.pool, flow.satellite, byte_count / period_, compute_rank_cost(rank, rank_cost)});
+        arcs_.push_back({ground_ + 1 + flow.pool, source_vertices[flow.satellite], byte_count / period_,
+                         compute_rank_cost(rank, rank_cost)});
       };
       flow.first_arc = arcs_.size();
       FlowState state = *flow.state;
@@ -415,6 +431,7 @@ class RoundSolver {
   const RoundInput& input_;
   double period_;
   std::uint32_t ground_;  ///< The satellites' vertices precede this one, and the pools' follow it.
+  std::uint32_t vertex_count_ = 0;
   std::vector<MeshLink> links_;
   std::vector<Flow> flows_;
   std::vector<TenantRound> tenants_;  ///< Sorted by key.

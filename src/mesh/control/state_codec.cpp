@@ -123,6 +123,8 @@ void encode_changes(const SatelliteState& base, const SatelliteState& state, con
   if (state.queued_bytes != base.queued_bytes) changes.set_queued_bytes(encode_magnitude(state.queued_bytes));
   if (state.max_queue_bytes != base.max_queue_bytes)
     changes.set_max_queue_bytes(encode_magnitude(state.max_queue_bytes));
+  if (state.max_source_rate != base.max_source_rate)
+    changes.set_max_source_rate(encode_magnitude(state.max_source_rate));
 }
 
 void encode_changes(const DomainState& base, const DomainState& state, control::Summary& changes) {
@@ -145,6 +147,7 @@ void apply_changes(const control::Satellite& changes, SatelliteState& state) {
   apply_record_changes(changes.flows(), changes.removed_tenants(), state.flows);
   if (changes.has_queued_bytes()) state.queued_bytes = decode_magnitude(changes.queued_bytes());
   if (changes.has_max_queue_bytes()) state.max_queue_bytes = decode_magnitude(changes.max_queue_bytes());
+  if (changes.has_max_source_rate()) state.max_source_rate = decode_magnitude(changes.max_source_rate());
 }
 
 void apply_changes(const control::Summary& changes, DomainState& state) {

@@ -63,6 +63,8 @@ struct NodeSettings {
   /// The driver may delay any wake time or received datagram until the next multiple of this interval.
   Duration poll_interval = 1ms;
   ByteCount relay_buffer_bytes = 128 << 20;
+  /// What rounds may grant to all flows of a satellite together. Zero is unlimited.
+  Rate source_rate;
   ByteCount spool_bytes = 512'000'000'000;
   ByteCount express_file_bytes = 10'000'000;
   /// The segments of a larger file are spread over the ground nodes, since it can arrive too fast for one.

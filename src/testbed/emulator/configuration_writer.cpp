@@ -61,6 +61,8 @@ toml::table encode_settings(const NodeSettings& settings) {
                    {"ports", std::move(ports)},
                    {"contacts", std::move(contacts)},
                    {"tenants", encode_tenants(settings)}};
+  if (settings.source_rate.is_positive())
+    root.insert("source_rate_mbps", settings.source_rate.to_megabits_per_second());
   if (!settings.domain.empty()) root.insert("domain", settings.domain);
   if (settings.transmit_start) root.insert("transmit_start", to_seconds(settings.transmit_start->time_since_epoch()));
   return root;

@@ -82,6 +82,7 @@ CapacityGraph LinkCapacities::build_graph(double start_s, double end_s) const {
   const std::size_t node_count = scenario_.nodes.size();
   const double duration_s = end_s - start_s;
   CapacityGraph graph{std::vector<std::vector<CapacityGraph::Arc>>(node_count), std::vector<double>(node_count)};
+  graph.source_capacity = scenario_.source_rate.to_bytes_per_second();
   double ground_uptime = 0;
   for (const NodeIndex node : scenario_.list_nodes(Role::Ground)) {
     ground_uptime = std::max(ground_uptime, 1 - get_outage_s(node, start_s, end_s) / duration_s);

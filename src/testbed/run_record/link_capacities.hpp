@@ -17,6 +17,7 @@ struct CapacityGraph {
   /// What each station can forward: the lowest of its uplink, its paths and its downlinks, and zero while no ground
   /// node is up.
   std::vector<double> ground_capacities;
+  double source_capacity = 0;  ///< If positive, the limit of each satellite's own flows together.
 };
 
 /// One direction of a link during a part of an interval.

@@ -255,8 +255,22 @@ std::vector<FlowShare> compute_guaranteed_shares(const CapacityGraph& graph, con
   return shares;
 }
 
-std::vector<FlowShare> compute_interval_shares(const CapacityGraph& graph, std::vector<OracleFlow> flows,
+/// Moves each satellite's flows to a vertex of their own, behind an arc of `source_capacity`.
+void add_source_vertices(CapacityGraph& graph, std::span<OracleFlow> flows) {
+  std::map<NodeIndex, NodeIndex> vertices;
+  for (OracleFlow& flow : flows) {
+    const auto [vertex, is_new] = vertices.try_emplace(flow.node, graph.arcs.size());
+    if (is_new) {
+      graph.arcs.push_back({{flow.node, graph.source_capacity}});
+      graph.ground_capacities.push_back(0);
+    }
+    flow.node = vertex->second;
+  }
+}
+
+std::vector<FlowShare> compute_interval_shares(CapacityGraph graph, std::vector<OracleFlow> flows,
                                                std::size_t tenant_count, double duration_s) {
+  if (graph.source_capacity > 0) add_source_vertices(graph, flows);
   const std::vector<bool> is_connected = find_connected_nodes(graph);
   for (OracleFlow& flow : flows) {
     if (!is_connected[flow.node]) flow.demand = 0;
@@ -292,9 +306,9 @@ std::vector<IntervalShares> compute_second_shares(const LinkCapacities& capaciti
     for (std::size_t index = 0; index < flows.size(); ++index)
       remaining_flows[index].demand =
           std::max(0.0, flows[index].demand - share_bytes[index]) / (second_end_s - start_s);
-    const CapacityGraph graph = capacities.build_graph(start_s, end_s);
-    intervals.push_back(
-        {start_s, end_s, compute_interval_shares(graph, remaining_flows, tenant_count, end_s - start_s)});
+    intervals.push_back({start_s, end_s,
+                         compute_interval_shares(capacities.build_graph(start_s, end_s), remaining_flows, tenant_count,
+                                                 end_s - start_s)});
     for (std::size_t index = 0; index < flows.size(); ++index)
       share_bytes[index] += intervals.back().flows[index].bytes;
     start_s = end_s;

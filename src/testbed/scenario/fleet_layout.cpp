@@ -130,6 +130,7 @@ NodeSettings derive_common_settings(const Scenario& scenario, const ProtocolOpti
   settings.round_period = options.round_period.value_or(settings.round_period);
   settings.poll_interval = options.poll_interval.value_or(select_poll_interval(scenario));
   settings.relay_buffer_bytes = scenario.relay_buffer_bytes;
+  settings.source_rate = scenario.source_rate;
   settings.spool_bytes = scenario.spool_bytes;
   for (std::uint64_t* size :
        {&settings.express_file_bytes, &settings.striped_file_bytes, &settings.min_segment_bytes}) {

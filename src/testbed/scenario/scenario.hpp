@@ -140,6 +140,7 @@ struct Scenario {
   std::size_t mtu = 1500;
   ByteCount spool_bytes = 512'000'000'000;
   ByteCount relay_buffer_bytes = 128 << 20;
+  Rate source_rate;              ///< If positive, each satellite's setting, and a capacity in the scores.
   bool has_ground_links = true;  ///< Every ground node has a link to every other.
   Duration backhaul_delay = 20ms;
   Rate backhaul_rate = 10'000_mbps;

@@ -162,6 +162,7 @@ class ScenarioReader {
     scenario_.backhaul_rate = table.get_rate("backhaul_rate_mbps").value_or(defaults.backhaul_rate) * overrides_.scale;
     scenario_.core_slowdown = table.get_number("core_slowdown", 0, 1000).value_or(defaults.core_slowdown);
     read_processor_costs(table, scenario_.processors);
+    scenario_.source_rate = table.get_rate("source_rate_mbps").value_or(Rate()) * overrides_.scale;
     scenario_.refusal_retry_interval =
         table.get_duration("refusal_retry_s", 1s, 0.1, kMaxRunSeconds).value_or(defaults.refusal_retry_interval);
     stated_spool_speed_ = {table.get_rate("intake_rate_mbps"),

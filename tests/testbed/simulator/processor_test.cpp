@@ -63,6 +63,24 @@ TEST(ProcessorTest, SourceAndGroundPayTheirOwnCosts) {
   }
 }
 
+TEST(ProcessorTest, SourceRateIsACapacityForTheNodesAndTheScores) {
+  TestScenario scenario = make_chain_scenario({.rate = 8_mbps, .delay = 5ms});
+  scenario.duration_s = 10;
+  scenario.drain_s = 0;
+  scenario.must_drain = false;
+  scenario.source_rate = 6_mbps;
+  scenario.add_file(0, 100'000'000, /*start_s=*/0, "alpha");
+  scenario.add_file(1, 100'000'000, /*start_s=*/0, "beta");
+  scenario.policy["alpha"].fleet_terms.weight = 100;
+  const RunRecord record = Simulation(scenario, make_simulation_setup(scenario, {}, false)).finish_run();
+  double decoded_bytes = 0;
+  for (const std::vector<TenantSecond>& tenants : record.scores.seconds) {
+    EXPECT_NEAR(tenants.at(0).share, 750'000, 1000);
+    decoded_bytes += tenants.at(0).decoded;
+  }
+  EXPECT_NEAR(decoded_bytes, 7'500'000, 500'000);
+}
+
 TEST(ProcessorTest, ScaledByteCostsAsMuchAsTheBytesThatItRepresents) {
   Scenario scenario{.scale = 0.01, .processors = {.core_counts = {4}, .step_time = 4ms, .hop_s_per_gb = 2}};
   Processor processor(scenario, Role::Satellite, /*poll_interval=*/1ms);
