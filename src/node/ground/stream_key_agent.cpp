@@ -58,26 +58,39 @@ void StreamKeyAgent::poll(TimePoint now, WallTime wall_time) {
   }
   refresh_time_.reset();
   executor_.submit_work(
-      [this, now, wall_time] { return Outcome{store_->refresh_keys(now, wall_time), store_->save_file()}; },
-      [this, wall_time, earlier_keys = replica_.get_keys()](const Outcome& outcome, TimePoint finish_time) {
-        finish_refresh(outcome, earlier_keys, finish_time, wall_time);
+      [this, now, wall_time] { return store_->refresh_keys(now, wall_time); },
+      [this, wall_time, earlier_keys = replica_.get_keys()](const Result<>& result, TimePoint finish_time) {
+        finish_refresh(result, earlier_keys, finish_time, wall_time);
       });
 }
 
 /// `earlier_keys` are the replica's from before the refresh, which therefore cannot be newer than the store's.
-void StreamKeyAgent::finish_refresh(const Outcome& outcome, const std::optional<AnnouncedKeys>& earlier_keys,
+void StreamKeyAgent::finish_refresh(const Result<>& result, const std::optional<AnnouncedKeys>& earlier_keys,
                                     TimePoint now, WallTime wall_time) {
-  const std::optional<AnnouncedKeys> keys = outcome.refresh ? store_->find_announced_keys() : std::nullopt;
-  const bool is_changing = now < store_->get_change_time() + kRefreshInterval || (outcome.refresh && !keys);
+  const std::optional<AnnouncedKeys> keys = result ? store_->find_announced_keys() : std::nullopt;
+  const bool is_changing = now < store_->get_change_time() + kRefreshInterval || (result && !keys);
   // The random part separates nodes whose writes have conflicted.
   refresh_time_ =
       now + (is_changing ? Duration(1 + random_.draw_below(kFastRefreshInterval.count())) : kRefreshInterval);
   update_receiver(/*is_complete=*/keys.has_value(), now);
-  if (keys && replica_.get_keys() == earlier_keys && (earlier_keys != keys || !replica_.is_valid()))
-    replica_.publish_keys(*keys, wall_time);
-  receiver_.set_key_announcement(replica_.get_announcement());
+  if (is_saving_) return;
+  const auto announce_keys = [=, this](const Result<>& save_result, TimePoint finish_time) {
+    is_saving_ = false;
+    has_failed_save_ = !save_result;
+    if (keys && replica_.get_keys() == earlier_keys && (earlier_keys != keys || !replica_.is_valid()))
+      replica_.publish_keys(*keys, wall_time);
+    receiver_.set_key_announcement(replica_.get_announcement());
+    record_result(result ? save_result : result, finish_time);
+  };
+  std::optional<Bytes> state = store_->take_changed_state(has_failed_save_);
+  if (!state) return announce_keys({}, now);
+  // The refreshes go on meanwhile. Otherwise slow syncs would delay the other nodes' keys beyond kMinShortageDuration.
+  is_saving_ = true;
+  executor_.submit_work([this, content = std::move(*state)]() mutable { return store_->save_file(std::move(content)); },
+                        announce_keys);
+}
 
-  const Result<>& result = outcome.refresh ? outcome.save : outcome.refresh;
+void StreamKeyAgent::record_result(const Result<>& result, TimePoint now) {
   first_error_time_ = result ? std::nullopt : get_earliest(first_error_time_, now);
   fault_.reset();
   if (now >= first_error_time_.value_or(now) + kMinFaultDuration) fault_ = result.error().message;

@@ -30,13 +30,9 @@ class StreamKeyAgent {
   void add_faults(std::vector<ComponentFault>& faults) const;
 
  private:
-  struct Outcome {
-    Result<> refresh;
-    Result<> save;
-  };
-
-  void finish_refresh(const Outcome& outcome, const std::optional<AnnouncedKeys>& earlier_keys, TimePoint now,
+  void finish_refresh(const Result<>& result, const std::optional<AnnouncedKeys>& earlier_keys, TimePoint now,
                       WallTime wall_time);
+  void record_result(const Result<>& result, TimePoint now);
   void update_receiver(bool is_complete, TimePoint now);
 
   std::unique_ptr<StreamKeyStore> store_;  // A running refresh owns it.
@@ -47,6 +43,8 @@ class StreamKeyAgent {
   Receiver& receiver_;
   Random random_;
   OptionalTime refresh_time_;  // nullopt while a refresh runs.
+  bool has_failed_save_ = false;
+  bool is_saving_ = false;
   std::set<StreamPublicKey> held_keys_;
   OptionalTime shortage_time_;  // Since when the replica has had other keys.
   bool lacks_keys_ = false;

@@ -1,6 +1,7 @@
 #include "node/ground/stream_key_store.hpp"
 
 #include <set>
+#include <utility>
 
 #include "base/crypto/authority_chain.hpp"
 #include "base/crypto/credentials.hpp"
@@ -122,16 +123,18 @@ void StreamKeyStore::load_file() {
   }
 }
 
-Result<> StreamKeyStore::save_file() {
-  if (!needs_save_) return {};
+std::optional<Bytes> StreamKeyStore::take_changed_state(bool has_failed_save) {
+  if (!std::exchange(needs_save_, false) && !has_failed_save) return std::nullopt;
   key_ring::State state;
   *state.mutable_ring() = ring_;
   state.set_certificate(to_field(credentials_.get_certificate()));
   state.set_wrapping_key(to_field(wrapping_key_));
   for (const auto& [public_key, private_key] : private_keys_) state.add_private_keys(to_field(private_key));
-  RETURN_IF_ERROR(write_key_file(file_system_, directory_ + kFileName, encode_protobuf(state)));
-  needs_save_ = false;
-  return {};
+  return encode_protobuf(state);
+}
+
+Result<> StreamKeyStore::save_file(Bytes state) const {
+  return write_key_file(file_system_, directory_ + kFileName, std::move(state));
 }
 
 Result<> StreamKeyStore::refresh_keys(TimePoint now, WallTime wall_time) {

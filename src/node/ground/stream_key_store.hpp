@@ -26,8 +26,10 @@ class StreamKeyStore {
 
   /// Exchanges keys with the catalog, and rotates those that are due. Fails with Conflict if another node was faster.
   Result<> refresh_keys(TimePoint now, WallTime wall_time);
-  /// Does nothing unless the keys have changed since the last success.
-  Result<> save_file();
+  /// Returns the content for save_file(), if it has changed since the last call, or with `has_failed_save`.
+  std::optional<Bytes> take_changed_state(bool has_failed_save = false);
+  /// May run during the other calls.
+  [[nodiscard]] Result<> save_file(Bytes state) const;
 
   [[nodiscard]] const StreamPrivateKeys& get_private_keys() const { return private_keys_; }
   /// Returns nullopt unless this node has the private halves.

@@ -45,7 +45,9 @@ struct StreamKeyStoreTest : testing::Test {
 
   void refresh_ground(Ground& ground) {
     std::ignore = ground.store->refresh_keys(now, WallTime(now.time_since_epoch()));
-    EXPECT_TRUE(ground.store->save_file());
+    if (const auto state = ground.store->take_changed_state()) {
+      EXPECT_TRUE(ground.store->save_file(*state));
+    }
     rows.push_back(read_row());
   }
 

@@ -133,10 +133,9 @@ TEST(SlowGroundNodeTest, BacklogOfAStoreThatIsSlowForAllNodesIsNotSentAgain) {
     EXPECT_EQ(count_repair_symbols_with_slow_store(seed, /*start_s=*/30), 0U) << seed;
 }
 
-// Expected to fail: while one node creates the catalog, the others have no open store, which moves their streams.
 TEST(SlowGroundNodeTest, BacklogIsNotSentAgainWhileASlowCatalogIsCreated) {
-  const std::uint64_t repair_symbols = count_repair_symbols_with_slow_store(/*seed=*/1, /*start_s=*/0);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(repair_symbols, 0U), "repair_symbols");
+  for (std::uint64_t seed = 1; seed <= 8; ++seed)
+    EXPECT_EQ(count_repair_symbols_with_slow_store(seed, /*start_s=*/0), 0U) << seed;
 }
 
 TEST(SlowGroundNodeTest, SlowUplinkOfTheStationMovesNoStartedStreamAndIsNoFaultOfANode) {
