@@ -8,7 +8,7 @@
 
 #include "base/core/random.hpp"
 #include "base/crypto/sha256.hpp"
-#include "ground/store/delivery_store.hpp"
+#include "ground/catalog/catalog_store.hpp"
 #include "satellite/spool/spool.hpp"
 
 namespace crossflow {
@@ -101,7 +101,7 @@ struct SampleFile {
     }
   }
 
-  Result<DeliveryStatus> write_segment(DeliveryStore& store, std::uint32_t index) const {
+  Result<DeliveryStatus> write_segment(CatalogStore& store, std::uint32_t index) const {
     const ByteView segment = ByteView(content).subspan(index * layout.segment_bytes, layout.get_segment_size(index));
     const ByteView pieces[] = {segment.first(segment.size() / 3), segment.subspan(segment.size() / 3)};
     StagedFile file = layout;
@@ -114,12 +114,12 @@ struct SampleFile {
     return store.write_segment(file, index, segment_hashes[index], pieces, kStartTime);
   }
 
-  Result<DeliveryStatus> commit_file(DeliveryStore& store) const {
+  Result<DeliveryStatus> commit_file(CatalogStore& store) const {
     return store.commit_file(layout, segment_hashes, release, kStartTime);
   }
 
   /// Makes one try: stores whatever is missing, then commits.
-  Result<LedgerRecord> deliver_file(DeliveryStore& store) const {
+  Result<LedgerRecord> deliver_file(CatalogStore& store) const {
     if (segment_hashes.size() <= 1) {
       const ByteView pieces[] = {content};
       const WholeFile file{key, release, pieces};
@@ -145,7 +145,14 @@ struct SampleFile {
   std::vector<Digest> segment_hashes;
 };
 
-inline Result<Bytes> read_release(DeliveryStore& store, const LedgerRecord& record) {
+inline std::vector<FileKey> list_unresolved_files(CatalogStore& store) {
+  std::vector<FileKey> keys;
+  for (const CatalogReport::Store& report : store.get_guard().get_report().stores)
+    keys.insert(keys.end(), report.unresolved_files.begin(), report.unresolved_files.end());
+  return keys;
+}
+
+inline Result<Bytes> read_release(CatalogStore& store, const LedgerRecord& record) {
   ASSIGN_OR_RETURN(const auto file, store.open_release(record));
   ASSIGN_OR_RETURN(const std::uint64_t size, file->get_size());
   Bytes content(size);

@@ -69,7 +69,7 @@ class CatalogGuard {
   [[nodiscard]] bool is_closed() const;
   /// Increases whenever one of the results above may have changed.
   [[nodiscard]] std::uint64_t get_version() const { return version_; }
-  /// As DeliveryStore::get_closure_count().
+  /// As CatalogStore::get_closure_count().
   [[nodiscard]] std::uint64_t get_closure_count() const { return closure_count_; }
   /// Adds an entry that is behind a receipt to the announcement.
   void record_head(const StoreRow& store, const EntryName& entry);
@@ -83,7 +83,7 @@ class CatalogGuard {
   [[nodiscard]] Duration get_check_deferral(std::size_t store_index) const;
   /// Makes the next call check the catalog.
   void request_check() { needs_check_ = true; }
-  /// Closes the store if `error` is a Conflict. Returns the error for the caller of DeliveryStore.
+  /// Closes the store if `error` is a Conflict. Returns the error for the caller of CatalogStore.
   Error record_store_error(std::size_t store_index, const Error& error);
   /// Fails while the store is wrong or incomplete.
   [[nodiscard]] Result<> get_store_status(std::size_t store_index) const;

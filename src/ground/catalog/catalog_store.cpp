@@ -503,13 +503,6 @@ Result<std::size_t> CatalogStore::collect_store(const CatalogState& state, std::
   return count + upload_count;
 }
 
-std::vector<FileKey> CatalogStore::list_unresolved_files() {
-  std::vector<FileKey> keys;
-  for (const CatalogReport::Store& store : guard_.get_report().stores)
-    keys.insert(keys.end(), store.unresolved_files.begin(), store.unresolved_files.end());
-  return keys;
-}
-
 Result<> CatalogStore::resolve_publication(const FileKey& key, std::optional<bool> was_published) {
   RETURN_IF_ERROR(validate_file_key(key));
   ASSIGN_OR_RETURN(const auto state, guard_.acquire_state());
@@ -595,12 +588,6 @@ Result<std::optional<LedgerRecord>> CatalogStore::read_record(const FileKey& key
   ASSIGN_OR_RETURN(const auto rows, database_.read_rows(make_file_query(key)));
   if (rows.empty()) return std::nullopt;
   return parse_row(rows[0]).map([](FileRow file) { return std::optional(std::move(file.record)); });
-}
-
-Result<bool> CatalogStore::is_published(const LedgerRecord& record) {
-  ASSIGN_OR_RETURN(const auto rows, database_.read_rows(make_file_query(record.key.file)));
-  if (rows.empty()) return false;
-  return parse_row(rows[0]).map([](const FileRow& file) { return file.outcome == FileOutcome::Release; });
 }
 
 Result<std::unique_ptr<File>> CatalogStore::open_release(const LedgerRecord& record) {

@@ -16,6 +16,10 @@ constexpr int kSlowLatencyFactor = 4;
 constexpr Duration kSlowLatencyMargin = 100ms;
 /// Below the 3 s after which the store scheduler hedges a batch again, because the hedge must go to another store.
 constexpr Duration kBlockedWriteDuration = 2s;
+/// A distant bucket beside a directory is avoided too, but is no fault.
+constexpr Duration kMinFaultLatency = 500ms;
+/// One stall of the catalog delays all running writes.
+constexpr Duration kMinFaultDuration = 10s;
 
 }  // namespace
 
@@ -96,9 +100,35 @@ void StoreSelector::finish_write(std::size_t store_index, TimePoint start_time, 
   const double work =
       1 + static_cast<double>(byte_count) / kBytesPerLatency + static_cast<double>(file_count) / kFilesPerLatency;
   const auto sample = std::chrono::duration_cast<Duration>((now - start_time) / work);
+  if (now >= store.latency_end_time + kLatencyLifetime) store.slow_start_time.reset();
   store.latency = now < store.latency_end_time ? (3 * store.latency + sample) / 4 : sample;
   store.latency_end_time = now + kLatencyLifetime;
   store.last_finish_time = now;
+  const auto is_much_faster = [&](const Store& other) {
+    return &other != &store && other.is_active &&
+           kSlowLatencyFactor * other.estimate_latency(now).value_or(sample) < sample;
+  };
+  const auto has_latency = [&](const Store& other) {
+    return &other != &store && other.is_active && other.estimate_latency(now);
+  };
+  const bool is_slow =
+      sample >= kMinFaultLatency && std::ranges::any_of(stores_, is_much_faster) &&
+      2 * std::ranges::count_if(stores_, is_much_faster) >= std::ranges::count_if(stores_, has_latency);
+  store.slow_start_time = is_slow ? get_earliest(store.slow_start_time, now) : std::nullopt;
+}
+
+std::map<std::size_t, Duration> StoreSelector::list_slow_stores() {
+  const std::lock_guard lock(mutex_);
+  std::map<std::size_t, Duration> latencies;
+  for (std::size_t index = 0; index < stores_.size(); ++index) {
+    const Store& store = stores_[index];
+    // An avoided store gets a write only once in each kLatencyLifetime.
+    if (store.is_active && store.slow_start_time &&
+        store.last_finish_time >= *store.slow_start_time + kMinFaultDuration &&
+        read_clock_() < store.latency_end_time + kLatencyLifetime)
+      latencies[index] = store.latency;
+  }
+  return latencies;
 }
 
 std::vector<std::size_t> StoreSelector::list_candidates(const StoreIndices& excluded) {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <mutex>
 #include <set>
 #include <vector>
@@ -52,6 +53,8 @@ class StoreSelector {
   [[nodiscard]] std::optional<std::size_t> choose_store(const StoreIndices& excluded);
   /// Returns the bytes per second of one writer to the fastest store but `store_index`, if any has had a recent write.
   [[nodiscard]] std::optional<double> estimate_best_rate(std::size_t store_index);
+  /// Returns the stores whose writes have for some time been slow, also beside the others', with their latencies.
+  [[nodiscard]] std::map<std::size_t, Duration> list_slow_stores();
   /// Returns whether another store than `store_index` is usable and has no recent error.
   [[nodiscard]] bool has_alternative(std::size_t store_index);
 
@@ -63,7 +66,8 @@ class StoreSelector {
     TimePoint stall_end_time = TimePoint::min();
     TimePoint last_finish_time = TimePoint::min();
     TimePoint latency_end_time = TimePoint::min();
-    Duration latency{};  ///< A moving average, for one small write.
+    Duration latency{};            ///< A moving average, for one small write.
+    OptionalTime slow_start_time;  ///< The end of the first write since which all have been slow.
     std::multiset<TimePoint> start_times;
     std::string volume_id;
 

@@ -28,7 +28,7 @@ struct CompleteUpload {
   std::optional<ChangeTime> verified_change_time;
 };
 
-/// Blocking and thread-safe. The calls are those of DeliveryStore, for valid arguments.
+/// Blocking and thread-safe. The calls are those of CatalogStore, for valid arguments.
 class Uploads {
  public:
   Uploads(Database& database, TransactionGroup& transactions, const StoreTable& locations, StoreSelector& selector,
@@ -57,7 +57,7 @@ class Uploads {
   /// Moves the upload to another store once waiting has taken as long as sending it again would.
   void record_store_error(const DeliveryKey& key, std::size_t store_index);
 
-  /// See DeliveryStore::report_stalled_store().
+  /// See CatalogStore::report_stalled_store().
   Result<StallVerdict> report_stalled_store(std::size_t store_index, const std::set<FileKey>& files, WallTime now);
 
   /// Returns a key that differs between the uploads of `key`, so that a call that hangs in one blocks none in the next.

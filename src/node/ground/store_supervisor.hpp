@@ -47,7 +47,7 @@ class StoreSupervisor {
   void retire_store(std::size_t index, bool is_lost, std::function<void(Result<Retirement>)> callback);
   void set_copy_count(const std::string& tenant, std::optional<std::uint32_t> count,
                       std::function<void(Result<>)> callback);
-  /// Calls DeliveryStore::resolve_publication().
+  /// Calls CatalogStore::resolve_publication().
   void resolve_publication(const FileKey& key, bool was_published, std::function<void(Result<>)> callback);
   /// Competes with the release of `key`, and returns the durable record of the winner. Idempotent.
   void cancel_file(const FileKey& key, std::function<void(Result<LedgerRecord>)> callback);

@@ -129,7 +129,7 @@ class S3Observer final : public StoreObserver {
   RunContext context_;
   std::mutex open_mutex_;
   std::mutex catalog_mutex_;  // Limits each of many hosts to one connection to the database server.
-  std::unique_ptr<DeliveryStore> store_;
+  std::unique_ptr<CatalogStore> store_;
   std::map<std::string, S3Client> clients_;  // By URL prefix.
   std::set<FileKey> checked_files_;
   std::size_t pending_count_ = 0;

@@ -1,1 +1,1 @@
-crossflow_add_module(transfer_ground crossflow_coding crossflow_store crossflow_transfer_format)
+crossflow_add_module(transfer_ground crossflow_catalog crossflow_coding crossflow_transfer_format)

@@ -17,7 +17,7 @@ constexpr std::uint64_t kQueueBytesPerFreeByte = 8;
 /// A source asks about a stream that it has sent at least this often.
 constexpr Duration kMaxSourceQueryInterval = 5s;
 
-ReceiverSettings resolve_defaults(ReceiverSettings settings, const DeliveryStore& store) {
+ReceiverSettings resolve_defaults(ReceiverSettings settings, const CatalogStore& store) {
   settings.max_store_queue_bytes =
       settings.max_store_queue_bytes.value_or(store.get_content_store_count() > 1 ? kDefaultStoreQueueBytes : 0);
   return settings;
@@ -45,7 +45,7 @@ status_format::FileReport make_file_report(std::uint32_t query_id, std::span<con
 
 class Receiver::Implementation final : public StoreListener {
  public:
-  Implementation(const ReceiverSettings& settings, DeliveryStore& store, FileSystem& scratch, Credentials& credentials,
+  Implementation(const ReceiverSettings& settings, CatalogStore& store, FileSystem& scratch, Credentials& credentials,
                  Executor& executor, ReceiverObserver* observer, std::uint64_t seed, TimePoint now)
       : settings_(resolve_defaults(settings, store)),
         store_(store),
@@ -284,7 +284,7 @@ class Receiver::Implementation final : public StoreListener {
   }
 
   ReceiverSettings settings_;
-  const DeliveryStore& store_;
+  const CatalogStore& store_;
   ReceiverObserver* observer_;
   std::shared_ptr<const FleetPolicy> policy_ = std::make_shared<FleetPolicy>();
   ReceiverCounters counters_;
@@ -300,9 +300,8 @@ class Receiver::Implementation final : public StoreListener {
   std::uint64_t closure_count_ = 0;
 };
 
-Receiver::Receiver(const ReceiverSettings& settings, DeliveryStore& store, FileSystem& scratch,
-                   Credentials& credentials, Executor& executor, ReceiverObserver* observer, std::uint64_t seed,
-                   TimePoint now)
+Receiver::Receiver(const ReceiverSettings& settings, CatalogStore& store, FileSystem& scratch, Credentials& credentials,
+                   Executor& executor, ReceiverObserver* observer, std::uint64_t seed, TimePoint now)
     : implementation_(
           std::make_unique<Implementation>(settings, store, scratch, credentials, executor, observer, seed, now)) {}
 

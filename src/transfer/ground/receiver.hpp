@@ -19,7 +19,7 @@
 namespace crossflow {
 
 class Credentials;
-class DeliveryStore;
+class CatalogStore;
 class FileSystem;
 class StoreMonitor;
 class WriteTimer;
@@ -77,7 +77,7 @@ class ReceiverObserver {
 /// Runs on the node's thread.
 class Receiver {
  public:
-  Receiver(const ReceiverSettings& settings, DeliveryStore& store, FileSystem& scratch, Credentials& credentials,
+  Receiver(const ReceiverSettings& settings, CatalogStore& store, FileSystem& scratch, Credentials& credentials,
            Executor& executor, ReceiverObserver* observer, std::uint64_t seed, TimePoint now);
   ~Receiver();
 

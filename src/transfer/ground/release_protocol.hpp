@@ -2,7 +2,7 @@
 #pragma once
 
 #include "base/crypto/credentials.hpp"
-#include "ground/store/delivery_store.hpp"
+#include "ground/catalog/catalog_store.hpp"
 #include "transfer/format/receipt.hpp"
 #include "transfer/ground/stream_assembly.hpp"
 
@@ -36,7 +36,7 @@ using SegmentResult = tl::expected<FileProgress, SegmentFailure>;
 /// Thread-safe. Every call is idempotent.
 class ReleaseProtocol {
  public:
-  ReleaseProtocol(DeliveryStore& store, FileSystem& scratch, const Credentials& credentials,
+  ReleaseProtocol(CatalogStore& store, FileSystem& scratch, const Credentials& credentials,
                   const ContentHandler& content_handler)
       : store_(store), scratch_(scratch), credentials_(credentials), content_handler_(content_handler) {}
 
@@ -63,7 +63,7 @@ class ReleaseProtocol {
   [[nodiscard]] Result<ReleaseInfo> sign_release(const StreamHeader& header, const Manifest& manifest,
                                                  WallTime now) const;
 
-  DeliveryStore& store_;
+  CatalogStore& store_;
   FileSystem& scratch_;
   const Credentials& credentials_;
   const ContentHandler& content_handler_;

@@ -4,10 +4,13 @@
 
 namespace crossflow {
 
-void SlowStoreDetector::update_delays(const std::map<std::size_t, StoreDelay>& delays, TimePoint now) {
+void SlowStoreDetector::update_delays(const std::map<std::size_t, StoreDelay>& delays, TimePoint now,
+                                      std::map<std::size_t, Duration> avoided_latencies) {
+  avoided_latencies_ = std::move(avoided_latencies);
   std::erase_if(move_end_times_, [now](const auto& entry) { return now >= entry.second; });
   std::set<std::size_t> slow_indices;
   for (const auto& [index, end_time] : move_end_times_) slow_indices.insert(index);
+  for (const auto& [index, latency] : avoided_latencies_) slow_indices.insert(index);
   std::size_t delayed_count = 0;
   for (const auto& [index, delay] : delays) {
     if (delay.current >= (slow_indices_.contains(index) ? kSlowDelay / 2 : kSlowDelay)) slow_indices.insert(index);
@@ -33,10 +36,12 @@ void SlowStoreDetector::add_faults(const std::vector<std::string>& store_names,
     return;
   }
   for (const std::size_t index : slow_indices_) {
+    std::string evidence = move_end_times_.contains(index) ? "files have moved to faster stores" : symptom;
+    if (const auto entry = avoided_latencies_.find(index); entry != avoided_latencies_.end())
+      evidence = fmt::format("a write takes {:.1f} s, so new files avoid it", to_seconds(entry->second));
     faults.push_back({fmt::format("slow store {}", index),
                       fmt::format("{}: {}. Files of the other stores are not delayed. Check the store's load and disks",
-                                  index < store_names.size() ? store_names[index] : "an added store",
-                                  move_end_times_.contains(index) ? "files have moved to faster stores" : symptom)});
+                                  index < store_names.size() ? store_names[index] : "an added store", evidence)});
   }
 }
 

@@ -25,7 +25,9 @@ class SlowStoreDetector {
   explicit SlowStoreDetector(std::size_t store_count) : store_count_(store_count) {}
 
   /// `delays` covers the working stores that the node has used lately, by content store index.
-  void update_delays(const std::map<std::size_t, StoreDelay>& delays, TimePoint now);
+  /// `avoided_latencies` has the write latencies of those that are so slow that they get almost no new file.
+  void update_delays(const std::map<std::size_t, StoreDelay>& delays, TimePoint now,
+                     std::map<std::size_t, Duration> avoided_latencies = {});
   /// Files have left the store because it is slow. It has no segments then, but counts as slow for a while.
   void record_move(std::size_t index, TimePoint now) { move_end_times_[index] = now + 3 * kSlowDelay; }
   [[nodiscard]] bool has_recent_move() const { return !move_end_times_.empty(); }
@@ -40,6 +42,7 @@ class SlowStoreDetector {
   std::size_t store_count_;
   std::set<std::size_t> slow_indices_;
   std::map<std::size_t, TimePoint> move_end_times_;
+  std::map<std::size_t, Duration> avoided_latencies_;
   bool is_node_suspected_ = false;
 };
 

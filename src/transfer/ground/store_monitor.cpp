@@ -27,7 +27,7 @@ Error make_timeout_error(std::string_view subject, Duration duration) {
 
 }  // namespace
 
-StoreMonitor::StoreMonitor(DeliveryStore& store, Executor& executor, ReceiverCounters& counters)
+StoreMonitor::StoreMonitor(CatalogStore& store, Executor& executor, ReceiverCounters& counters)
     : store_(store),
       executor_(executor),
       counters_(counters),

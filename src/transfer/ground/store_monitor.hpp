@@ -6,7 +6,7 @@
 #include <map>
 
 #include "base/core/executor.hpp"
-#include "ground/store/delivery_store.hpp"
+#include "ground/catalog/catalog_store.hpp"
 #include "transfer/format/receiver_counters.hpp"
 #include "transfer/ground/store_health.hpp"
 
@@ -23,7 +23,7 @@ class StoreMonitor {
 
   using TimeoutHandler = std::function<void(const Error& error, TimePoint now)>;
 
-  StoreMonitor(DeliveryStore& store, Executor& executor, ReceiverCounters& counters);
+  StoreMonitor(CatalogStore& store, Executor& executor, ReceiverCounters& counters);
 
   /// As Executor::submit_work(). After kCallTimeout, `on_timeout` runs instead of `completion`, if it is set.
   template <typename Work, typename Completion>
@@ -87,7 +87,7 @@ class StoreMonitor {
   void record_failure(std::uint64_t probe_bytes, const Error& error, bool is_down, TimePoint now);
   void update_gauge() { counters_.is_store_down = !has_usable_store(); }
 
-  DeliveryStore& store_;
+  CatalogStore& store_;
   Executor& executor_;
   ReceiverCounters& counters_;
   const Duration min_probe_interval_;

@@ -51,7 +51,7 @@ bool is_health_evidence(const Error& error) { return error.code != ErrorCode::Co
 
 }  // namespace
 
-StoreScheduler::StoreScheduler(ReleaseProtocol protocol, DeliveryStore& store, Executor& executor,
+StoreScheduler::StoreScheduler(ReleaseProtocol protocol, CatalogStore& store, Executor& executor,
                                StoreListener& listener, ReceiverCounters& counters, std::uint64_t seed, TimePoint now)
     : protocol_(protocol),
       store_(store),
@@ -148,10 +148,11 @@ void StoreScheduler::update_slow_stores(TimePoint now) {
       }
     }
   }
-  slow_stores_.update_delays(delays, now);
+  slow_stores_.update_delays(delays, now, store_.list_slow_stores());
   counters_.slow_stores = slow_stores_.get_slow_store_count();
-  slow_store_check_time_ =
-      task_backlog_bytes_ > 0 || slow_stores_.has_recent_move() ? now + kSlowStoreCheckInterval : OptionalTime();
+  slow_store_check_time_ = task_backlog_bytes_ > 0 || slow_stores_.has_recent_move() || counters_.slow_stores > 0
+                               ? now + kSlowStoreCheckInterval
+                               : OptionalTime();
 }
 
 void StoreScheduler::check_conservation() const {

@@ -28,7 +28,7 @@ class StoreListener {
 
 class StoreScheduler {
  public:
-  StoreScheduler(ReleaseProtocol protocol, DeliveryStore& store, Executor& executor, StoreListener& listener,
+  StoreScheduler(ReleaseProtocol protocol, CatalogStore& store, Executor& executor, StoreListener& listener,
                  ReceiverCounters& counters, std::uint64_t seed, TimePoint now);
 
   /// The scheduler drops a queued segment once no other owner holds `assembly`. A running job is such an owner.
@@ -120,7 +120,7 @@ class StoreScheduler {
   void record_error(const Error& error, TimePoint now);
 
   const ReleaseProtocol protocol_;
-  DeliveryStore& store_;
+  CatalogStore& store_;
   Executor& executor_;
   StoreListener& listener_;
   ReceiverCounters& counters_;
@@ -137,7 +137,7 @@ class StoreScheduler {
   std::uint64_t next_job_id_ = 0;
   OptionalTime slow_store_check_time_;  ///< nullopt while no segment waits.
   const StoreJobLimits& limits_ = store_.is_remote() ? kRemoteJobLimits : kDirectoryJobLimits;
-  /// By DeliveryStore::find_content_store_index(), so that a content store that hangs delays no segment of another.
+  /// By CatalogStore::find_content_store_index(), so that a content store that hangs delays no segment of another.
   std::map<std::optional<std::size_t>, StoreQueue> segments_;
   QueryQueue queries_{limits_.query_job_count, limits_.query_batch_size};
   /// Queries that have found a complete file. Its commit can read it back, which must not delay the other queries.

@@ -221,7 +221,7 @@ class NodeChain {
   std::deque<FuzzHost> hosts_;
   std::unique_ptr<FileSystem> store_file_system_ = SimulatedDisk(1).mount_file_system();
   SimulatedCatalog catalog_;
-  std::unique_ptr<DeliveryStore> store_;
+  std::unique_ptr<CatalogStore> store_;
   std::vector<std::unique_ptr<Node>> nodes_;
 };
 

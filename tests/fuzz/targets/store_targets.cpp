@@ -74,7 +74,7 @@ bool run_names(std::string_view text) {
 }
 
 /// Leaves files in several states, calls `interrupt`, then finishes and reads them. Returns whether all succeeded.
-bool run_store_workload(DeliveryStore& store, const std::function<void()>& interrupt) {
+bool run_store_workload(CatalogStore& store, const std::function<void()>& interrupt) {
   const SampleFile whole({"tenant", "whole"}, 1, 10);
   const SampleFile staged({"tenant", "staged"}, 2, 20, 10);
   const SampleFile abandoned({"tenant", "abandoned"}, 3, 20, 10);

@@ -133,7 +133,7 @@ class FaultySource {
   TimePoint now_;
   FuzzHost host_{0, Role::Ground};
   SimulatedCatalog catalog_;
-  std::unique_ptr<DeliveryStore> store_ = open_test_store(catalog_, *host_.file_system);
+  std::unique_ptr<CatalogStore> store_ = open_test_store(catalog_, *host_.file_system);
   Receiver receiver_{{.symbol_format = kFormat, .max_assembly_bytes = 16 * kSymbolBytes},
                      *store_,
                      *host_.file_system,

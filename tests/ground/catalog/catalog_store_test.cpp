@@ -302,7 +302,7 @@ TEST_F(RestoredStoreTest, AfterAnAdoptionOnlyTheOperatorDecidesAboutALostFile) {
   EXPECT_THAT(describe_result(lost_file.deliver_file(*store)),
               HasSubstr("nothing shows whether its tenant has had it"));
   require_value(store->get_guard().check_catalog());
-  EXPECT_THAT(store->list_unresolved_files(), ElementsAre(lost_file.key.file));
+  EXPECT_THAT(list_unresolved_files(*store), ElementsAre(lost_file.key.file));
   require_value(store->resolve_publication(lost_file.key.file, /*was_published=*/false));
   const LedgerRecord record = require_value(lost_file.deliver_file(*store));
   EXPECT_THAT(site.take_releases(lost_file.key.file, lost_file.release.name), ElementsAre(lost_file.content));

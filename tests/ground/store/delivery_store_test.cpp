@@ -36,7 +36,7 @@ class DeliveryStoreTest : public testing::TestWithParam<std::string> {
   void TearDown() override { store = nullptr, other_store = nullptr; }
 
   /// Each call is another ground node.
-  Result<std::unique_ptr<DeliveryStore>> open_store() {
+  Result<std::unique_ptr<CatalogStore>> open_store() {
     const DeliveryStoreSettings settings{.seed = ++node_count_};
     if (GetParam() == "SimulatedDisk") return open_test_store(simulated_catalog_, *simulated_file_system_, settings);
     CatalogSettings catalog{require_value(open_database(catalog_, DatabaseAccess::Create))};
@@ -59,7 +59,7 @@ class DeliveryStoreTest : public testing::TestWithParam<std::string> {
   }
 
   /// Returns the stored segments after the write. Its own status omits them while the file is incomplete.
-  std::vector<std::uint32_t> write_segment(const SampleFile& file, DeliveryStore& writer, std::uint32_t index) {
+  std::vector<std::uint32_t> write_segment(const SampleFile& file, CatalogStore& writer, std::uint32_t index) {
     require_value(file.write_segment(writer, index));
     return require_value(writer.get_status(file.key, kStartTime)).stored_segments;
   }
@@ -68,13 +68,13 @@ class DeliveryStoreTest : public testing::TestWithParam<std::string> {
     ASSERT_EQ(describe_result(record), "ok");
     EXPECT_EQ(record->key, file.key);
     ASSERT_EQ(record->release, file.release);
-    EXPECT_TRUE(require_value(other_store->is_published(*record)));
+    EXPECT_TRUE(require_value(other_store->read_proven_record(record->key.file)));
     EXPECT_TRUE(require_value(read_release(*other_store, *record)) == file.content);
     EXPECT_EQ(require_value(other_store->get_status(file.key, kStartTime)).record, *record);
   }
 
-  std::unique_ptr<DeliveryStore> store;
-  std::unique_ptr<DeliveryStore> other_store;
+  std::unique_ptr<CatalogStore> store;
+  std::unique_ptr<CatalogStore> other_store;
 
  private:
   TemporaryDirectory directory_;

@@ -14,7 +14,7 @@ class SampleBatch {
       files.emplace_back(FileKey{"acme", std::to_string(index)}, index, 1000);
   }
 
-  std::vector<Result<LedgerRecord>> release_files(DeliveryStore& store) const {
+  std::vector<Result<LedgerRecord>> release_files(CatalogStore& store) const {
     std::vector<ByteView> contents(files.size());
     std::vector<WholeFile> batch;
     for (const SampleFile& file : files)

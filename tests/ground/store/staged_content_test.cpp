@@ -72,14 +72,14 @@ class StagedContentTest : public testing::Test {
     require_value(store_->collect_staging(kTimeAfterLease));
     EXPECT_FALSE(store_->cancel_file(file_.key));
     require_value(store_->get_guard().check_catalog());
-    EXPECT_EQ(store_->list_unresolved_files(), std::vector{file_.key.file});
+    EXPECT_EQ(list_unresolved_files(*store_), std::vector{file_.key.file});
   }
 
   /// Answers through another process.
   void resolve_publication(bool was_published) {
     require_value(open_store()->resolve_publication(file_.key.file, was_published));
     require_value(store_->get_guard().check_catalog());
-    EXPECT_THAT(store_->list_unresolved_files(), IsEmpty());
+    EXPECT_THAT(list_unresolved_files(*store_), IsEmpty());
     EXPECT_THAT(describe_result(store_->resolve_publication(file_.key.file, !was_published)), StartsWith("conflict"));
   }
 
@@ -111,7 +111,7 @@ class StagedContentTest : public testing::Test {
     EXPECT_TRUE(require_value(read_release(*store, record)) == file_.content);
     require_value(remove_tree(*file_system_, "store/acme"));
     EXPECT_EQ(require_value(file_.deliver_file(*store)), record);
-    EXPECT_TRUE(require_value(store->is_published(record)));
+    EXPECT_TRUE(require_value(store->read_proven_record(record.key.file)));
     require_value(store->get_guard().check_store(0));
     require_value(store->collect_staging(kStartTime));
     EXPECT_FALSE(is_visible());
@@ -312,7 +312,7 @@ TEST_P(CommittedContentTest, ClearedStoreBeforeTheJournalEntryNeedsNoOperator) {
   crash_during_delivery("sync_directory", kPublicationPath);
   for (const std::string& path : {kStagingPath, kPublicationPath}) require_value(remove_tree(*file_system_, path));
   std::ignore = file_.deliver_file(*store_);
-  EXPECT_THAT(store_->list_unresolved_files(), IsEmpty());
+  EXPECT_THAT(list_unresolved_files(*store_), IsEmpty());
   expect_one_release();
 }
 

@@ -130,7 +130,7 @@ TEST(StoreHealthTest, UnresolvedPublicationIsNoFailureOfTheStore) {
            ground.receiver->get_store_monitor().get_node_state(network.now) != StoreState::Working;
   };
   EXPECT_FALSE(network.run_until(is_store_blamed, 6min));
-  ASSERT_EQ(ground.store->list_unresolved_files(), std::vector{file.get_key()});
+  ASSERT_EQ(ground.store->get_guard().get_report().stores[0].unresolved_files, std::vector{file.get_key()});
   ASSERT_TRUE(ground.store->resolve_publication(file.get_key(), /*was_published=*/false));
   EXPECT_TRUE(network.deliver_file(file));
 }
