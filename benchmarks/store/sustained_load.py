@@ -23,6 +23,7 @@ sys.path.insert(0, str(Path(__file__).resolve().parents[2] / "tests/system"))
 from local_fleet import BINARY, LocalFleet, Node, create_fleet, run_crossflow, wait_until  # noqa: E402
 from store_targets import add_sources, attach_s3_store  # noqa: E402
 
+STORE_KINDS = ["directory", "directory-without-syncfs", "s3", "s3-with-slow-catalog"]
 TENANTS = [f"tenant-{index}" for index in range(300)]
 CONTENT = random.Random(0).randbytes(2_000_000)
 
@@ -78,16 +79,19 @@ def verify_files(fleet: LocalFleet, files: list[File]) -> None:
 
 def run_case(fleet: LocalFleet, store_kind: str, options: argparse.Namespace) -> dict[str, Any]:
     ground = fleet.add_node("ground", "ground", mtu=options.mtu)
-    if store_kind == "directory":
+    if store_kind != "s3":
         library_path = (BINARY.parent / "benchmarks/store/libslow_syncs.so").resolve(strict=True)
         ground.command_prefix = ["env", f"LD_PRELOAD={library_path}"]
+    if store_kind == "directory-without-syncfs":
+        ground.command_prefix.append("WITHOUT_SYNCFS=1")
     sources = add_sources(fleet, options.source_count, options)
     for node in fleet.nodes.values():
         node.settings.pop("transmit_start", None)
         node.settings["tenants"] = [{"name": tenant} for tenant in TENANTS]
     files = draw_files(options)
     shares = [files[index::len(sources)] for index in range(len(sources))]
-    with attach_s3_store([ground], fleet.directory / "requests.log") if store_kind == "s3" else nullcontext():
+    is_bucket = store_kind.startswith("s3")
+    with attach_s3_store([ground], fleet.directory / "requests.log") if is_bucket else nullcontext():
         fleet.start_nodes()
         wait_until(lambda: all(source.get_report()["hop_distance"] for source in sources))
         with ProcessPoolExecutor(len(sources)) as executor:
@@ -118,7 +122,7 @@ def run_case(fleet: LocalFleet, store_kind: str, options: argparse.Namespace) ->
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--stores", nargs="+", choices=["directory", "s3"], default=["directory", "s3"])
+    parser.add_argument("--stores", nargs="+", choices=STORE_KINDS, default=STORE_KINDS)
     parser.add_argument("--files-per-s", type=float, default=1000)
     parser.add_argument("--duration-s", type=float, default=60)
     parser.add_argument("--source-count", type=int, default=8)
