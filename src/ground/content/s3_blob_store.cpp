@@ -276,6 +276,7 @@ class S3BlobStore final : public BlobStore {
     RETURN_IF_ERROR(
         verify_content_in_parallel(*blob.source, release, file.segment_bytes, kCopyThreadCount, write_part));
     ASSIGN_OR_RETURN(const auto object, complete_upload(upload, file, segments));
+    RETURN_IF_ERROR(abort_uploads(blob.attempt));
     return object ? verify_content(*object, release) : Result<>();
   }
 
@@ -323,7 +324,7 @@ class S3BlobStore final : public BlobStore {
     }
   }
 
-  /// Finds the uploads by key, because several nodes may have started one, or one may have crashed before recording it.
+  /// Finds the uploads by key, because several nodes may have started one, or a reply may have been lost.
   Result<> abort_uploads(const Attempt& attempt) {
     const std::string key = get_object_key(attempt);
     std::vector<Upload> uploads;

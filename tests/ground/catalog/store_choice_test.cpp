@@ -69,6 +69,26 @@ TEST(StallVerdictTest, SlowCatalogMovesNoUpload) {
   }
 }
 
+TEST(StoreSelectorTest, ListsAnAvoidedStoreAsSlowOnlyWhileItsOwnWritesAre) {
+  TimePoint now;
+  StoreSelector selector(3, [&] { return now; }, /*seed=*/1);
+  // Returns the stores that are listed at the end.
+  const auto write_files = [&](std::array<Duration, 3> latencies, Duration duration) {
+    for (const TimePoint end_time = now + duration; now < end_time; now += 100ms) {
+      const std::size_t index = selector.choose_store({}).value();
+      selector.measure_write(index, 0, 0, [&] { return now += latencies[index]; });
+    }
+    return selector.list_slow_stores();
+  };
+  EXPECT_TRUE(write_files({5ms, 200ms, 5ms}, 60s).empty());
+  EXPECT_TRUE(write_files({2s, 2s, 2s}, 120s).empty());
+  EXPECT_EQ(write_files({5ms, 2s, 5ms}, 60s), (std::map<std::size_t, Duration>{{1, 2s}}));
+  for (int second = 0; second < 60; ++second) EXPECT_EQ(write_files({5ms, 2s, 5ms}, 1s).size(), 1U) << second;
+  EXPECT_TRUE(write_files({5ms, 5ms, 5ms}, 25s).empty());
+  selector.measure_write(0, 0, 0, [&] { return now += 5s; });
+  EXPECT_TRUE(selector.list_slow_stores().empty());
+}
+
 TEST(StoreSelectorTest, KeepsAboutHalfOfTheStoresIfMostSeemSlow) {
   constexpr std::size_t kStoreCount = 32;
   TimePoint now;

@@ -88,6 +88,23 @@ TEST_F(S3StoreTest, RefusesAStoreThatIgnoresConditionalCreate) {
   EXPECT_THAT(describe_result(create_other_store()), HasSubstr("ignores conditional create"));
 }
 
+TEST_F(S3StoreTest, AbortsTheMultipartUploadOfACreationWhoseReplyWasLost) {
+  server.set_interceptor([this](Request& request, const auto& execute) {
+    const Response response = execute();
+    return request.operation == "CreateMultipartUpload" && remaining_failure_count-- > 0 ? Response{0} : response;
+  });
+  remaining_failure_count = 1;
+  expect_delivery();
+
+  remaining_failure_count = 1;
+  const SampleFile original{{"acme", "large"}, 2, 9 << 20};
+  const auto source = require_value(bucket->open_release(require_value(original.deliver_file(*store)).path));
+  Blob copy{.attempt = {original.key.file, "copy"}, .release = &original.release, .source = source.get()};
+  require_value(bucket->store_copies({&copy, 1}));
+  EXPECT_LT(remaining_failure_count, 0);
+  EXPECT_EQ(server.get_upload_count(), 0U);
+}
+
 TEST_F(S3StoreTest, RefusesAStoreThatCannotList) {
   fail_requests("ListObjects", 1, {200, "<Result><IsTruncated>false</IsTruncated></Result>"});
   EXPECT_THAT(describe_result(create_other_store()), HasSubstr("its list omits"));

@@ -56,26 +56,6 @@ TEST_F(SlowStoreFleetTest, DownlinkStaysBusyAndSmallFilesAreAcknowledgedAtOnce) 
     EXPECT_LT(record.deliveries[row].acknowledged_s.value() - scenario_.transfers[row].start_s, 1) << row;
 }
 
-TEST(AvoidedStoreTest, IsAFaultWhileItsWritesAreSlow) {
-  for (const auto& [sync_latency, is_fault] : {std::pair(300ms, true), std::pair(20ms, false)}) {
-    TestScenario scenario(1, 1, 1);
-    scenario.duration_s = 150;
-    scenario.add_link(0, scenario.get_station(0), {44_mbps, 5ms});
-    scenario.stores = {{"first", {}}, {"slow", {}}, {"third", {}}};
-    scenario.slow_faults.push_back({5, 90, /*is_store=*/true, 1, {.sync_latency = sync_latency}});
-    for (int index = 0; index < 600; ++index) scenario.add_file(0, 20'000, /*start_s=*/0.25 * index);
-    Simulation simulation(scenario, make_simulation_setup(scenario, {}, /*has_payload=*/false));
-    for (int time_s = 40; time_s <= 145; time_s += time_s < 90 ? 1 : 55) {
-      simulation.run_until(time_s);
-      const auto faults = simulation.get_hosts()[scenario.get_ground_node(0)].get_node()->get_statistics().faults;
-      ASSERT_EQ(faults.size(), is_fault && time_s <= 90 ? 1 : 0) << time_s;
-      if (faults.empty()) continue;
-      EXPECT_EQ(faults[0].component, "slow store 1");
-      EXPECT_NE(faults[0].message.find("so new files avoid it"), std::string::npos) << faults[0].message;
-    }
-  }
-}
-
 TEST(StalledStoreTest, FilesMoveToAnotherStoreAndLaterOnesAvoidIt) {
   for (const std::uint64_t striped_file_bytes : {1'000'000, 100'000'000}) {
     TestScenario scenario(1, 1, kGroundNodeCount);
