@@ -61,7 +61,7 @@ The cost is that an emulation does not run the very file that is deployed. The s
 
 The three packages were installed into an overlay of a Debian 12 machine, whose own systemd 252 ran as process 1 of new namespaces. A satellite, a station, a ground node and a delivery ran under the packaged units.
 These worked: a tenant's `send` and listing, a moving watch of another user's files, a reload, the restart after SIGKILL, `fleet set`, `rotate-key`, `fleet activate` of the flight package, a reinstallation, and a purge, which kept the state.
-The testbed ran from its package. An upgrade from the packages of 0.3.0 was not tried, and no test repeats this trial.
+The testbed ran from its package. A running fleet of the package 0.3.0 was then upgraded with one `dpkg -i`: it migrated its store, and delivered a file that had waited in the spool. No test repeats this trial.
 
 ## Behavior in detail
 

@@ -22,5 +22,4 @@ The guide's first fleet was a shell function that wrote five configurations. It 
 
 1. Tests run the guide's commands, the backup and three recovery steps, and check the links, the commands and the configuration's keys. No test compares a page's sample output with the product.
 2. The sections "Behavior in detail" got the manual's paragraphs unchanged, so some repeat their entry.
-3. "Against other routing modes" in `performance.md` precedes 0.3.0. `SEEDS=48 scripts/benchmark.sh simulated` repeats it.
-4. Upgrade the packages of 0.3.0 in [a scratch root](flight-separation.md#the-packages-under-systemd), and make that trial a test.
+3. Make [the packages' trial under systemd](flight-separation.md#the-packages-under-systemd) a test.
