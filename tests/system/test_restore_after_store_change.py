@@ -16,6 +16,7 @@ def restart_on_backup(fleet, ground):
     restore_catalog(fleet)
     ground.start()
     wait_for_fault(ground, "store adopt")
+    assert ground.send_request("GET", f"/v1/releases?tenant={TENANT}").status == 503
     wait_for_link(ground)
     run_store_command(ground, "adopt")
 

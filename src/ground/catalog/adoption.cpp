@@ -203,6 +203,9 @@ Result<StoreRow> Recovery::adopt_store(const CatalogState& state, std::size_t st
     if (!is_listed || recorded_row.adoption_epoch > row.adoption_epoch) row = recorded_row;
   }
   ASSIGN_OR_RETURN(const bool has_store, has_catalog_store(store));
+  // A volume that has just been mounted would otherwise get a new identity, as after a restore.
+  if (!record && has_store && read_latest_epoch_record(store).value_or(std::nullopt))
+    return make_error(ErrorCode::Unavailable, "it has appeared during the adoption");
   ASSIGN_OR_RETURN(const auto sessions, list_sessions(store));
   // A node without any memory can have created a store in an empty mount point.
   if ((!has_store || (sessions.empty() && !check_identity(known, row.identity))) && !may_create) {

@@ -193,6 +193,11 @@ Result<CatalogState> Recovery::open_catalog(const KnownStores& known, WallTime n
     ASSIGN_OR_RETURN(state, read_state());
     if (state.stores.empty()) RETURN_IF_ERROR(registration);
   }
+  // A restored or promoted catalog must answer no query, also while one of the errors below delays its recovery.
+  if (state.is_recovered && !state.is_complete && is_own_catalog(state, known)) {
+    RETURN_IF_ERROR(database_.run_write(
+        {{"UPDATE catalog_state SET is_recovered = 0 WHERE complete_history_id <> get_history_id()"}}));
+  }
   if (state.stores.size() < locations_.get_configured_count()) {
     return make_error(ErrorCode::Conflict,
                       "store.locations has {} entries, but the catalog lists {} stores; remove a new entry, and "

@@ -1,6 +1,7 @@
-// An adoption that a crash interrupts.
+// An adoption that a crash or a mount interrupts.
 #include <gtest/gtest.h>
 
+#include "tests/ground/catalog/catalog_site.hpp"
 #include "tests/support/test_stores.hpp"
 
 namespace crossflow {
@@ -31,6 +32,27 @@ TEST(InterruptedAdoptionTest, LossOfAnUnsyncedEpochRecordIsNoRestoreOfTheStore) 
     disk.lose_power();
     require_value(run_process("", /*should_adopt=*/true));
     EXPECT_EQ(require_value(catalog.get_database().read_rows({"SELECT generation FROM stores"})).at(0)[0], 0);
+  }
+}
+
+TEST(InterruptedAdoptionTest, StoreThatIsMountedMeanwhileKeepsItsIdentity) {
+  for (int operation_index = 0, remaining_count = -1; remaining_count < 0; ++operation_index) {
+    SCOPED_TRACE(operation_index);
+    CatalogSite site("dd", 1);
+    require_value(SampleFile({"acme", "scene"}, 1, 100).deliver_file(*site.start_process()));
+    site.catalog.restore_snapshot(SimulatedDisk(0));
+    require_value(site.observer->rename_path("store-0", "volume"));
+    require_value(site.observer->create_directory("store-0"));
+    remaining_count = operation_index;
+    const auto store = site.start_process({[&] {
+      if (remaining_count-- != 0) return true;
+      require_value(remove_tree(*site.observer, "store-0"));
+      return site.observer->rename_path("volume", "store-0").has_value();
+    }});
+    std::ignore = store->get_guard().adopt_stores(std::nullopt, /*may_create=*/false);
+    if (remaining_count >= 0) break;
+    require_value(store->get_guard().adopt_stores(std::nullopt, /*may_create=*/false));
+    EXPECT_EQ(require_value(site.catalog.get_database().read_rows({"SELECT MAX(generation) FROM stores"})).at(0)[0], 0);
   }
 }
 

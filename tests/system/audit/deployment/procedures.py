@@ -257,7 +257,8 @@ class Procedures:
                 self.remove_catalog()
                 shutil.copy(self.backup_path, path)
         self.site.wait_for("the check of a restored catalog", lambda: any(
-            store["id"] or store["fault"] for store in self.get_stores().get("stores", [])))
+            store["id"] or any(text in str(store["fault"]) for text in ADOPTION_REQUESTS)
+            for store in self.get_stores().get("stores", [])))
         self.site.recorder.add_event("stale_catalog", start)
 
     @contextmanager
