@@ -110,6 +110,20 @@ def test_delivery_repeats_no_file_and_omits_none(site, webhook, fault):
     assert run_sql(fleet, "SELECT length(record) FROM entitlements WHERE slot_number = 1") == ["12"]
 
 
+def test_copy_whose_event_waits_is_not_repeated_after_the_loss_of_the_catalog(site, webhook):
+    arguments = "deliver", "--to", "inbox", *webhook.options
+    site.send_file("scene")
+    webhook.status = 500
+    site.run_releases(*arguments, exit_code=1)
+    (site.inbox / "scene").unlink()
+    lose_machine(site.fleet)
+    adopt_store(site.fleet)
+    webhook.status = 204
+    assert site.run_releases(*arguments) == ["scene"]
+    assert read_tree(site.inbox) == {}
+    assert webhook.events[-1] == webhook.events[0] | {"status": 204}
+
+
 def test_delivery_of_a_lost_release_does_not_count_for_the_next_one_with_its_id(site):
     site.send_file("scene")
     assert site.run_releases("deliver", "--to", "inbox") == ["scene"]

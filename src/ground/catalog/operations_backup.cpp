@@ -52,15 +52,17 @@ struct TableBackup {
 const TableBackup kTables[] = {
     {"deliveries",
      {"tenant", "sequence"},
-     "repetition_count * 4 + CASE WHEN queue IS NULL THEN 3 WHEN queue = 'removal' THEN 2 ELSE 1 END",
+     "repetition_count * 4 + CASE WHEN queue IS NULL THEN 3 WHEN queue = 'removal' THEN 2"
+     " WHEN state = 'published' THEN 4 ELSE 1 END",
      "tenant, deliveries.file_id, claim_number, size_class, COALESCE(queue, ''), ready_time, state, repetition_count,"
-     " COALESCE(location, ''), entry_number",
+     " COALESCE(location, ''), entry_number, CASE state WHEN 'published' THEN destination ELSE '' END,"
+     " CASE state WHEN 'published' THEN path ELSE '' END",
      "deliveries JOIN releases USING (tenant, sequence) JOIN files USING (tenant, file_number) WHERE TRUE",
      {"INSERT INTO deliveries SELECT files.tenant, sequence, file_id, product, store_id, $5, NULLIF($6, ''), $7,"
-      " CASE WHEN $8 IN ('finished', 'abandoned') THEN $8 ELSE 'waiting' END, $9, '', '', '', NULLIF($10, ''), $1"
+      " CASE WHEN $8 = 'staged' THEN 'waiting' ELSE $8 END, $9, $12, $13, '', NULLIF($10, ''), $1"
       " FROM files JOIN releases USING (file_number) WHERE files.tenant = $2 AND file_id = $3 AND outcome <> 'lost'"
       " AND claim_number = $4 ON CONFLICT (tenant, sequence) DO UPDATE SET size_class = $5, queue = excluded.queue,"
-      " ready_time = $7, state = excluded.state, repetition_count = $9, destination = '', path = '', handle = '',"
+      " ready_time = $7, state = excluded.state, repetition_count = $9, destination = $12, path = $13, handle = '',"
       " location = excluded.location, backup_stamp = $1 WHERE deliveries.backup_stamp <> $1",
       "UPDATE files SET entry_number = 0 WHERE tenant = $2 AND file_id = $3 AND outcome <> 'lost'"
       " AND outcome = 'release' AND claim_number = $4 AND $11 = 0"}},

@@ -61,7 +61,8 @@ CREATE TABLE IF NOT EXISTS deliveries (
   PRIMARY KEY (tenant, sequence)
 ) /* WITHOUT ROWID */;
 CREATE INDEX IF NOT EXISTS unsaved_deliveries ON deliveries (tenant, sequence)
-  WHERE backup_stamp <> repetition_count * 4 + CASE WHEN queue IS NULL THEN 3 WHEN queue = 'removal' THEN 2 ELSE 1 END;
+  WHERE backup_stamp <> repetition_count * 4 + CASE WHEN queue IS NULL THEN 3 WHEN queue = 'removal' THEN 2
+    WHEN state = 'published' THEN 4 ELSE 1 END;
 CREATE INDEX IF NOT EXISTS delivery_queues ON deliveries (tenant, queue, store_id, size_class, ready_time, sequence)
   WHERE queue IS NOT NULL;
 CREATE INDEX IF NOT EXISTS unannounced_deliveries ON deliveries (tenant, sequence)
