@@ -143,8 +143,12 @@ def test_bucket_is_retired_for_a_directory(fleet, minio):
     ground = fleet.nodes["ground"]
     send_file(fleet, "first", "--wait")
     added = add_directory(fleet, ground, "added")
-    run_store_command(ground, "retire", "0", exit_code=4)
-    minio.send_request(f"{BUCKET}/{list_keys(minio, 'objects')[0]}", "--request", "DELETE")
+    [release_key] = list_keys(minio, "objects")
+    for name in "first.w1-1", "unknown.w1-2":  # As after interrupted releases whose claims the catalog has lost.
+        minio.send_request(f"{BUCKET}/.crossflow/objects/{TENANT}/{name}", "--request", "PUT", "--data", "orphan")
+    assert len(list_keys(minio, "objects")) == 3
+    assert "holds 1 files" in run_store_command(ground, "retire", "0", exit_code=4).stderr
+    minio.send_request(f"{BUCKET}/{release_key}", "--request", "DELETE")
     run_store_command(ground, "retire", "0")
     run_store_command(ground, "add", f"s3://{BUCKET}-2", exit_code=1)
     send_file(fleet, "second", "--wait")

@@ -7,6 +7,26 @@
 namespace crossflow {
 namespace {
 
+/// For each tenant. Each object costs a request.
+constexpr std::size_t kMaxInspectedObjectCount = 200;
+
+/// A bucket also has the second copies, and the objects of interrupted releases whose claims a catalog has lost.
+Result<std::size_t> count_released_objects(Database& database, BlobStore& store, std::size_t store_index,
+                                           const std::string& tenant, const std::vector<std::string>& file_ids) {
+  std::size_t count = 0;
+  for (const std::string& file_id : std::set(file_ids.begin(), file_ids.end())) {
+    ASSIGN_OR_RETURN(const auto rows,
+                     database.read_rows({"SELECT attempt_id FROM files WHERE tenant = $1 AND file_id = $2"
+                                         " AND outcome <> 'lost' AND store_id = $3",
+                                         {tenant, file_id, store_index}}));
+    if (rows.empty()) continue;
+    ASSIGN_OR_RETURN(const bool exists,
+                     store.has_record(Attempt{{tenant, file_id}, rows[0][0].get_text()}.get_key(kObjectArea)));
+    count += exists ? 1 : 0;
+  }
+  return count;
+}
+
 /// Says what keeps a draining store from its retirement. Fails unless the store is the fleet's.
 Result<Retirement> count_remaining_files(Database& database, BlobStore& store, const StoreRow& row) {
   ASSIGN_OR_RETURN(
@@ -18,7 +38,8 @@ Result<Retirement> count_remaining_files(Database& database, BlobStore& store, c
            {"SELECT tenant, COUNT(*), COUNT((SELECT 1 FROM files WHERE files.tenant = copies.tenant AND files.file_id ="
             " copies.file_id AND outcome <> 'lost')) FROM copies WHERE due_time IS NOT NULL AND store_id = $1 AND "
             "attempt_id <> '' GROUP BY tenant",
-            {row.identity.index}}}));
+            {row.identity.index}},
+           {"SELECT 1 FROM journal_gaps WHERE store_id = $1 LIMIT 1", {row.identity.index}}}));
   Retirement retirement{.use = row.use, .upload_count = results[1].rows[0][0].get_unsigned()};
   std::map<std::string, std::size_t> copy_counts;
   for (const SqlRow& tenant : results[2].rows) {
@@ -26,10 +47,15 @@ Result<Retirement> count_remaining_files(Database& database, BlobStore& store, c
     retirement.copy_count += tenant[2].get_unsigned();
   }
   for (const SqlRow& tenant : results[0].rows) {
-    ASSIGN_OR_RETURN(std::size_t count,
-                     store.list_releases(tenant[0].get_text()).map([](const auto& ids) { return ids.size(); }));
-    if (store.is_remote()) count -= std::min(count, copy_counts[tenant[0].get_text()]);  // They share one prefix.
-    if (count > 0) retirement.release_counts[tenant[0].get_text()] = count;
+    const std::string& name = tenant[0].get_text();
+    ASSIGN_OR_RETURN(const auto file_ids, store.list_releases(name));
+    std::size_t count = file_ids.size();
+    if (store.is_remote()) count -= std::min(count, copy_counts[name]);  // They share one prefix.
+    // After a gap, an object without a row can be a release.
+    if (store.is_remote() && file_ids.size() <= kMaxInspectedObjectCount && results[3].rows.empty()) {
+      ASSIGN_OR_RETURN(count, count_released_objects(database, store, row.identity.index, name, file_ids));
+    }
+    if (count > 0) retirement.release_counts[name] = count;
   }
   std::optional<EntryName> latest_entry;  // An empty mount point has no files either.
   return check_store(database, store, row, latest_entry).map([&] { return retirement; });
