@@ -168,6 +168,7 @@ Before [One ledger](one-ledger.md), the ledger consisted of files in the stores.
 - [Unused code, and code for peers before 0.3.0](unused-code.md)
 - [Assumptions about Linux, SQLite, OpenSSL and S3](assumptions.md)
 - [The manual's caveats of a wrong result or a loss](caveats.md)
+- [Removing the causes of known issues](known-issue-causes.md)
 - [Independent promise check](promise-check.md)
 - [The promises, and what checks each](promises.md)
 - [The audit of a whole deployment](audit.md)

@@ -112,8 +112,6 @@ def test_repeated_queries_download_a_restored_object_once(fleet: LocalFleet, min
     assert len(downloads) == 1
 
 
-# Not strict: on a busy machine, no second query may arrive in time.
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="each waiting query repeats the download")
 def test_waiting_queries_repeat_no_failed_download(fleet: LocalFleet, minio: MinioServer,
                                                    store_proxy: ThreadingHTTPServer) -> None:
     key, started, resumed = restore_damaged_object(fleet, minio), threading.Event(), threading.Event()
@@ -142,7 +140,6 @@ def test_waiting_queries_repeat_no_failed_download(fleet: LocalFleet, minio: Min
     assert len(downloads) == 1
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the download's error precedes the resolution")
 def test_unreadable_restored_object_can_be_resolved_as_lost(fleet: LocalFleet, minio: MinioServer,
                                                             store_proxy: ThreadingHTTPServer) -> None:
     key, refused = restore_damaged_object(fleet, minio), threading.Event()
@@ -158,9 +155,9 @@ def test_unreadable_restored_object_can_be_resolved_as_lost(fleet: LocalFleet, m
     send_file(fleet, "scene")
     wait_until(refused.is_set)
     resolve_file(fleet, "scene", "lost")
+    wait_for_receipt(fleet, "scene")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the node joins the thread that hashes the object")
 def test_ground_node_stops_during_the_hash_of_a_restored_object(fleet: LocalFleet, minio: MinioServer,
                                                                 store_proxy: ThreadingHTTPServer) -> None:
     key, started, resumed = restore_damaged_object(fleet, minio), threading.Event(), threading.Event()

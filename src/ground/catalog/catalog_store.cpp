@@ -326,8 +326,10 @@ Result<bool> CatalogStore::has_intact_release(const LedgerRecord& record) {
       });
   lock.lock();
   hashed_files_.erase(record.key.file);
+  unreadable_files_.erase(record.key.file);
   if (!is_intact && (is_intact.error().code == ErrorCode::NotFound || is_intact.error().code == ErrorCode::Corrupt))
     return false;
+  if (!is_intact) unreadable_files_.insert(record.key.file);
   return is_intact;
 }
 
@@ -509,7 +511,13 @@ Result<> CatalogStore::resolve_publication(const FileKey& key, std::optional<boo
   if (was_published) {
     ASSIGN_OR_RETURN(const auto rows, database_.read_rows(make_file_query(key)));
     ASSIGN_OR_RETURN(const FileRow file, rows.empty() ? FileRow() : parse_row(rows[0]));
-    const bool is_missing = *was_published ? file.lacks_original : file.is_missing;
+    bool is_missing = *was_published ? file.lacks_original : file.is_missing;
+    // In a restored store, a file that cannot be read never becomes unresolved, because the error may end.
+    if (!rows.empty() && !is_missing && file.outcome == FileOutcome::Release &&
+        !prove_release(*state, file, rows[0], /*may_write=*/false)) {
+      const std::lock_guard lock(mutex_);
+      is_missing = unreadable_files_.erase(key) > 0;
+    }
     Statements statements{make_archive_invalidation(key),
                           {"UPDATE files SET outcome = $3, entry_number = 0 WHERE tenant = $1 AND file_id = $2"
                            " AND outcome <> 'lost' AND (outcome = 'unresolved' OR file_number = $4)",

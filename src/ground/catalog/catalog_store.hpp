@@ -132,7 +132,8 @@ class CatalogStore {
   Uploads uploads_;
   FileLocks commit_locks_;
   std::mutex mutex_;
-  std::set<FileKey> hashed_files_;  // Those whose hash is being computed.
+  std::set<FileKey> hashed_files_;      // Those whose hash is being computed.
+  std::set<FileKey> unreadable_files_;  // Those whose latest hash has ended with an error.
   std::atomic<std::uint64_t> degraded_file_count_ = 0;
   std::atomic<TimePoint> next_count_time_ = TimePoint::min();
 };

@@ -1,6 +1,8 @@
 // A directory or a bucket that holds content and a journal. The catalog decides what they mean (docs/durability.md).
 #pragma once
 
+#include <stop_token>
+
 #include "ground/store/attempt.hpp"
 
 namespace crossflow {
@@ -151,6 +153,7 @@ std::unique_ptr<BlobStore> open_directory_blob_store(FileSystem& file_system, co
                                                      const DeliveryStoreSettings& settings);
 std::unique_ptr<BlobStore> open_s3_blob_store(S3Settings s3_settings, const DeliveryStoreSettings& settings);
 /// `location` is a directory, or s3://BUCKET[/PREFIX] with the AWS_* environment variables.
-Result<std::unique_ptr<BlobStore>> open_blob_store(const std::string& location, const DeliveryStoreSettings& settings);
+Result<std::unique_ptr<BlobStore>> open_blob_store(const std::string& location, const DeliveryStoreSettings& settings,
+                                                   const std::stop_token& read_stop_token = {});
 
 }  // namespace crossflow

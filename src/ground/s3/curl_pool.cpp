@@ -132,6 +132,7 @@ class CurlTransfer {
     const TimePoint now = TimePoint::clock::now();
     const curl_off_t byte_count = received_bytes + sent_bytes;
     if (std::exchange(transfer.moved_bytes_, byte_count) != byte_count) transfer.progress_time_ = now;
+    if (transfer.request_.stop_token.stop_requested()) return 1;
     const std::chrono::seconds extension(byte_count / kMinBytesPerSecond);
     return now > std::min(transfer.progress_time_, transfer.start_time_ + extension) + transfer.request_.stall_timeout
                ? 1

@@ -5,6 +5,7 @@
 #include <memory>
 #include <mutex>
 #include <optional>
+#include <stop_token>
 #include <string>
 #include <vector>
 
@@ -23,6 +24,7 @@ struct CurlRequest {
   bool may_use_proxy = true;
   bool needs_response_body = true;  ///< Otherwise the request ends with the response's status and headers.
   bool is_path_secret = false;      ///< An error omits the URL's path. It always omits the user and the query.
+  std::stop_token stop_token;       ///< Fails the request within a second.
 };
 
 struct CurlResponse {

@@ -193,7 +193,8 @@ std::vector<Result<S3Response>> S3Client::send_requests(std::span<const S3Reques
         credentials = settings_.credentials->get_credentials(WallTime::clock::now()).value_or(*credentials);
       }
       const bool is_renewed = code == ErrorCode::Unauthenticated && credentials->access_key_id != access_key_id;
-      if ((code == ErrorCode::Unavailable || is_renewed) && try_count < settings_.max_try_count)
+      if ((code == ErrorCode::Unavailable || is_renewed) && try_count < settings_.max_try_count &&
+          !requests[index].stop_token.stop_requested())
         pending_indices.push_back(index);
       const bool is_write = requests[index].method != "GET" && requests[index].method != "HEAD";
       // An earlier try may still take effect.
@@ -291,6 +292,7 @@ std::string S3Client::make_url(const S3Request& request) const {
 
 CurlRequest S3Client::make_signed_request(const S3Request& request, const AwsCredentials& credentials) const {
   CurlRequest signed_request{request.method, make_url(request), request.headers, request.body, request.stall_timeout};
+  signed_request.stop_token = request.stop_token;
   const Digest body_hash = request.body_sha256 ? *request.body_sha256 : hash_body(request.body);
   if (request.method == "PUT" && request.has_checksum_header)
     signed_request.headers.push_back("x-amz-checksum-sha256: " + encode_s3_checksum(body_hash));

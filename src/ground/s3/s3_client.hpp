@@ -24,6 +24,7 @@ struct S3Request {
   std::chrono::seconds stall_timeout = 20s;
   /// As stall_timeout, for the first try, whose connection may be dead. It grows with the store's recent latency.
   std::chrono::seconds first_stall_timeout = 10s;
+  std::stop_token stop_token;  ///< Fails the request within a second, without another try.
 };
 
 using S3Response = CurlResponse;

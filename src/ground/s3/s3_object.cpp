@@ -24,7 +24,10 @@ class S3Object final : public File {
         continue;
       }
       const std::string range = fmt::format("Range: bytes={}-{}", offset, offset + size - 1);
-      Result<S3Response> result = client_.send_request({.method = "GET", .key = key_, .headers = {range}});
+      const std::stop_token& stop_token = client_.get_settings().read_stop_token;
+      if (stop_token.stop_requested()) return make_error(ErrorCode::Unavailable, "the node is shutting down");
+      Result<S3Response> result =
+          client_.send_request({.method = "GET", .key = key_, .headers = {range}, .stop_token = stop_token});
       // Io would mean an unreadable sector, but a refused request says nothing about the object's bytes.
       if (!result && result.error().code == ErrorCode::Io) result.error().code = ErrorCode::Unavailable;
       ASSIGN_OR_RETURN(const S3Response response, std::move(result));

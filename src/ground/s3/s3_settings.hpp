@@ -1,6 +1,8 @@
 // Where an S3 store is, and how its objects are protected (docs/security.md).
 #pragma once
 
+#include <stop_token>
+
 #include "base/naming/s3_scheme.hpp"
 #include "ground/s3/aws_credentials.hpp"
 #include "ground/s3/aws_profile.hpp"
@@ -32,6 +34,7 @@ struct S3Settings {
   /// The delay before the first retry of a request; it doubles for each further one.
   Duration retry_delay = 50ms;
   int max_try_count = 4;
+  std::stop_token read_stop_token;  ///< Ends the reads of objects, which can take hours.
 };
 
 std::string get_s3_region(const AwsSettings& aws);

@@ -33,8 +33,10 @@ struct GroundService final : RoleService {
     if (operations) operations->refresh_state();
   }
   void publish_address(const std::string& address, TimePoint now) override { address_exchange->poll(address, now); }
+  void close() override { stop_source.request_stop(); }
 
   TaskQueue& tasks;
+  std::stop_source stop_source;
   // Both are null on a station.
   StoreSupervisor* supervisor = nullptr;
   std::unique_ptr<ReceiverObserver> observer;
@@ -56,7 +58,7 @@ Result<std::unique_ptr<RoleService>> open_station_service(const RoleEnvironment&
 Result<std::unique_ptr<RoleService>> open_ground_service(const RoleEnvironment& environment,
                                                          std::unique_ptr<ReceiverObserver> observer) {
   auto service = std::make_unique<GroundService>(environment.tasks);
-  ASSIGN_OR_RETURN(GroundStores stores, configure_stores(environment.configuration));
+  ASSIGN_OR_RETURN(GroundStores stores, configure_stores(environment.configuration, service->stop_source.get_token()));
   enable_migration(stores.catalog, environment.configuration, environment.node.credentials);
   service->observer = std::move(observer);
   ASSIGN_OR_RETURN(auto node, GroundNode::open(environment.configuration.node, environment.node, stores,

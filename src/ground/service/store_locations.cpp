@@ -44,17 +44,19 @@ Result<std::string> read_fleet_id(const NodeConfiguration& configuration) {
 }
 
 Result<CatalogSettings> configure_catalog(const NodeConfiguration& configuration,
-                                          const DeliveryStoreSettings& store_settings) {
+                                          const DeliveryStoreSettings& store_settings,
+                                          const std::stop_token& read_stop_token) {
   const std::string& catalog = configuration.store.catalog;
   if (const std::size_t count = configuration.store.locations.size(); count > kMaxStoreCount)
     return make_error(ErrorCode::InvalidArgument, "store.locations has {} entries, expected at most {}", count,
                       kMaxStoreCount);
   CatalogSettings settings;
   ASSIGN_OR_RETURN(settings.fleet_id, read_fleet_id(configuration));
-  settings.open_location = [&configuration, store_settings](const std::string& location) -> Result<CatalogLocation> {
+  settings.open_location = [&configuration, store_settings,
+                            read_stop_token](const std::string& location) -> Result<CatalogLocation> {
     DeliveryStoreSettings own_settings = store_settings;
     own_settings.seed = draw_secure_seed();
-    ASSIGN_OR_RETURN(auto store, open_blob_store(location, own_settings));
+    ASSIGN_OR_RETURN(auto store, open_blob_store(location, own_settings, read_stop_token));
     const std::string& uri = configuration.store.catalog;
     return CatalogLocation{std::move(store), is_postgres_uri(uri) ? remove_passwords(uri) : "",
                            std::bind_front(authorize_creation, std::cref(configuration), location)};
@@ -73,10 +75,10 @@ Result<CatalogSettings> configure_catalog(const NodeConfiguration& configuration
 
 }  // namespace
 
-Result<GroundStores> configure_stores(const NodeConfiguration& configuration) {
+Result<GroundStores> configure_stores(const NodeConfiguration& configuration, const std::stop_token& read_stop_token) {
   GroundStores stores{.settings = {.seed = draw_secure_seed()}};
   if (configuration.store.lease_duration) stores.settings.lease_duration = *configuration.store.lease_duration;
-  ASSIGN_OR_RETURN(stores.catalog, configure_catalog(configuration, stores.settings));
+  ASSIGN_OR_RETURN(stores.catalog, configure_catalog(configuration, stores.settings, read_stop_token));
   return stores;
 }
 

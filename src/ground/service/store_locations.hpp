@@ -7,7 +7,8 @@
 namespace crossflow {
 
 /// Touches no store. Fails only for what needs a restart to correct, such as a malformed location.
-Result<GroundStores> configure_stores(const NodeConfiguration& configuration);
+Result<GroundStores> configure_stores(const NodeConfiguration& configuration,
+                                      const std::stop_token& read_stop_token = {});
 /// Fails if the node has run before, and store.locations has more entries than its catalog. A catalog that cannot be
 /// read is no failure.
 Result<> check_store_count(const NodeConfiguration& configuration);
