@@ -201,8 +201,12 @@ std::vector<Result<CurlResponse>> CurlPool::perform_requests(std::span<const Cur
 
   std::vector<Result<CurlResponse>> responses(requests.size());
   std::map<std::size_t, CurlTransfer> transfers;  // By index in `requests`.
+  const auto may_start_request = [&] {
+    return transfers.empty() ||
+           (transfers.size() < kMaxConcurrentRequestCount && request_count_ < kMaxSharedRequestCount);
+  };
   for (std::size_t next_index = 0; next_index < requests.size() || !transfers.empty();) {
-    for (; next_index < requests.size() && transfers.size() < kMaxConcurrentRequestCount; ++next_index)
+    for (; next_index < requests.size() && may_start_request(); ++next_index, ++request_count_)
       transfers.try_emplace(next_index, multi.get(), requests[next_index], ca_bundle_path_);
     int count = 0;
     curl_multi_poll(multi.get(), nullptr, 0, kMaxPollMilliseconds, nullptr);  // Does not wait if a transfer is new.
@@ -217,6 +221,7 @@ std::vector<Result<CurlResponse>> CurlPool::perform_requests(std::span<const Cur
       // The requests that have not started would each wait for the same timeout.
       while (code == CURLE_OPERATION_TIMEDOUT && next_index < requests.size()) responses[next_index++] = response;
       transfers.erase(position);
+      --request_count_;
     }
   }
   lock.lock();

@@ -1,6 +1,7 @@
 // Concurrent HTTP requests over libcurl, on the caller's thread.
 #pragma once
 
+#include <atomic>
 #include <map>
 #include <memory>
 #include <mutex>
@@ -52,6 +53,9 @@ class CurlPool {
  public:
   /// For each call. With 30 ms a request, a call then completes 2,000 requests a second.
   static constexpr std::size_t kMaxConcurrentRequestCount = 64;
+  /// While all calls together have this many requests, each one starts a request only if it has none. Otherwise the
+  /// threads that wait for a slow server would open thousands of connections, from which it does not recover.
+  static constexpr std::size_t kMaxSharedRequestCount = 256;
 
   explicit CurlPool(std::optional<std::string> ca_bundle_path) : ca_bundle_path_(std::move(ca_bundle_path)) {}
 
@@ -70,6 +74,7 @@ class CurlPool {
   /// The key tells whether the sets serve batches. Otherwise every set would come to hold a batch's connections.
   std::map<bool, std::vector<ConnectionSet>> idle_sets_;
   std::uint64_t timeout_count_ = 0;
+  std::atomic<std::size_t> request_count_ = 0;  // Of all calls.
 };
 
 }  // namespace crossflow
