@@ -244,7 +244,9 @@ def find_unlisted_acceptances(facts: Facts) -> Violations:
         for satellite in (item for item in event["satellites"] if item["complete_time"]):
             complete_time = parse_time(satellite["complete_time"])
             for key, start, end in intervals[satellite["node"]]:
-                if start < complete_time and event["end"] < end and key not in keys:
+                is_omitted = start < complete_time and event["end"] < end and key not in keys
+                # The client's response can precede the sender's next step, and a suspension can separate them.
+                if is_omitted and not facts.has_suspension(satellite["node"], start, complete_time):
                     yield event["node"], event["start"], satellite, key
 
 
