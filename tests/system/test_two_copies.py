@@ -334,6 +334,28 @@ def test_catalog_is_rebuilt_from_the_store_that_survives(fleet):
     assert list_lost_ids(ground) == set() and "delivered" not in list_released_ids(third) | list_released_ids(stores[1])
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the backup is repeated only after 5 to 10 minutes")
+def test_backup_reaches_a_second_store_once_that_returns(fleet):
+    ground, stores = start_pair(fleet, "first")
+    (fleet.directory / "inbox").mkdir()
+    deliver = "deliver", "--tenant", TENANT, "--to", "inbox"
+
+    def list_backups(store):
+        return sorted(int(path.name) for path in store.glob(".crossflow/backups/changes/*/[!.]*"))
+
+    run_releases(fleet, stores[0], *deliver)
+    send_file(fleet, "second", "--wait")
+    wait_until(lambda: list_backups(stores[0]) == list_backups(stores[1]) != [])
+    stores[1].rename(fleet.directory / "unmounted")
+    run_releases(fleet, stores[0], *deliver)
+    ground.stop()  # It makes a last backup.
+    (fleet.directory / "unmounted").rename(stores[1])
+    ground.start()
+    send_file(fleet, "second", "--wait")
+    ground.stop()
+    assert list_backups(stores[0])[-1] in list_backups(stores[1])
+
+
 def test_large_file_has_a_copy_in_a_bucket_and_is_repaired_from_it(fleet, minio):
     fleet.start_nodes()
     ground = fleet.nodes["ground"]

@@ -85,7 +85,12 @@ class Facts:
         for fault in sorted(self.select("fault"), key=lambda event: event["start"]):
             if fault["start"] <= end and str(fault["target"]).startswith(BACKUP_FAULT_TARGETS):
                 end = max(end, fault["end"] + BACKUP_DELAY_S)
-        return self.has_rollback(copy["end"] - BACKUP_DELAY_S, end)
+        # A known issue: a backup that has reached only one store is repeated after 5 to 10 minutes.
+        is_single = any(str(fault["target"]).startswith(("store-", "bucket")) and fault["start"] <= end
+                        and copy["end"] <= fault["end"] + BACKUP_DELAY_S for fault in self.select("fault"))
+        return self.has_rollback(copy["end"] - BACKUP_DELAY_S, end) or (is_single and any(
+            copy["end"] < loss["end"] < end + 600 and self.has_rollback(loss["start"], loss["end"])
+            for loss in self.select("store_removal")))
 
     def may_be_stale(self, query: Event) -> bool:
         """A known issue: a restored catalog or a former primary answers until a ground node has checked it."""
