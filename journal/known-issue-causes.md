@@ -27,6 +27,9 @@ Sixteen rows are gone, and two are new. **The target is missed:** promise 4 and 
 | A restored object that cannot be read | A stop ends the reads of objects. `store resolve` accepts a file whose hash it has just failed to read | Marking it unresolved at each read error would stop its delivery during any outage |
 | A move on FUSE leaves a directory | The checked file gets a last name outside that directory. A later move or scan unlinks what a crash leaves | |
 
+With the two steps, three moving checksum watches with sidecars were killed 36 times each, and released each of their 5,436 files and markers once. On a loaded machine, 5,000 files of
+1,000 bytes cost 4.4 CPU seconds, against 3.9 with `rename`, which has one step (one run each). The changes add about 480 lines to `src`.
+
 ## Retiring a CA
 
 A thief of `ca.key` can certify a ground node, and with the catalog obtain the daily and the reserve key, which lasts up to 80 days. No revocation names that node.
