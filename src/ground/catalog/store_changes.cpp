@@ -61,6 +61,30 @@ Result<Retirement> count_remaining_files(Database& database, BlobStore& store, c
   return check_store(database, store, row, latest_entry).map([&] { return retirement; });
 }
 
+/// A repair moves a damaged release before it records that. Once the store is retired, an absent file without that
+/// record counts as taken, and loses its copy.
+Result<> record_quarantined_files(Database& database, BlobStore& store, std::uint64_t epoch) {
+  ASSIGN_OR_RETURN(const auto tenants, store.list_entries(std::string(kDamageArea)));
+  Statements statements;
+  for (const std::string& tenant : tenants) {
+    if (!validate_tenant_name(tenant)) continue;
+    ASSIGN_OR_RETURN(const auto names, store.list_entries(fmt::format("{}/{}", kDamageArea, tenant)));
+    for (const std::string& name : names) {
+      const FileKey key{tenant, name.substr(0, name.rfind('.'))};
+      if (!validate_file_key(key) || !validate_utf8("a name", name)) continue;
+      statements.insert(
+          statements.end(),
+          {{"INSERT INTO missing_files SELECT file_number FROM files WHERE tenant = $1 AND file_id = $2"
+            " AND outcome <> 'lost' AND file_id || '.' || attempt_id = $3 AND EXISTS (SELECT 1 FROM copies"
+            " WHERE tenant = $1 AND file_id = $2 AND due_time IS NOT NULL) ON CONFLICT DO NOTHING",
+            {tenant, key.file_id, name}},
+           make_archive_invalidation(key),
+           make_copy_check(key)});
+    }
+  }
+  return statements.empty() ? Result<>() : write_in_epoch(database, epoch, std::move(statements));
+}
+
 void add_upload_removal(std::size_t store_index, Statements& statements) {
   statements.push_back({"UPDATE uploads SET staging_hash = NULL WHERE store_id = $1", {store_index}});  // Locks them.
   statements.push_back(
@@ -211,6 +235,7 @@ Result<Retirement> Recovery::retire_store(std::size_t store_index, bool is_lost,
     ASSIGN_OR_RETURN(retirement, count_remaining_files(database_, store, row));
   }
   if (!retirement.is_empty()) return retirement;
+  RETURN_IF_ERROR(record_quarantined_files(database_, store, state.epoch));
   RETURN_IF_ERROR(write_archives(store_index));  // That records what an earlier restore has lost.
   RETURN_IF_ERROR(write_in_epoch(database_, state.epoch,
                                  {make_archive_move(store_index, successor_index),

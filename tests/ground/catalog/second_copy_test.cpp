@@ -409,6 +409,31 @@ TEST_P(DirectoryCopyTest, FlippedBitsAreRepairedAfterAReportOrWithinTheScrubInte
   }
 }
 
+using QuarantineTest = DirectoryCopyTest;
+INSTANTIATE_TEST_SUITE_P(, QuarantineTest, testing::Values("ddd"));
+
+TEST_P(QuarantineTest, RetirementAfterAnInterruptedRepairCostsNoCopy) {
+  std::size_t index = 0;
+  int retirement_count = 0;
+  interrupt_at_every_operation(
+      [&] {
+        const LedgerRecord record = require_value(kSmallFile.deliver_file(*store));
+        index = record.store_index;
+        damage_file(store->get_location(record));
+        require_value(
+            require_value(site->observer->open_file(store->get_location(record), OpenMode::Write))->sync_data());
+        ASSERT_TRUE(site->catalog.get_database().run_write({make_damage_report(kKey)}));
+      },
+      [&] { std::ignore = store->repair_copies(get_later_time()); },
+      [&](int /*count*/) {
+        retirement_count += require_value(store->get_guard().retire_store(index, /*is_lost=*/false)).is_empty();
+        repair_copies();
+        repair_copies();
+        EXPECT_EQ(list_holders(kSmallFile).size(), 2);
+      });
+  EXPECT_GT(retirement_count, 0);
+}
+
 TEST_P(DirectoryCopyTest, FileWhoseLastCopyIsDeletedIsListedAsLost) {
   start_site();
   const std::size_t index = require_value(kSmallFile.deliver_file(*store)).store_index;
