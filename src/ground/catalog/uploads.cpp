@@ -386,8 +386,9 @@ void Uploads::record_store_error(const DeliveryKey& key, std::size_t store_index
   if (move_counts_.size() >= kMaxCachedUploadCount) move_counts_.clear();
   const int delay_factor = 1 << (3 * std::min(move_counts_[key.file], kMaxMoveCount));
   lock.unlock();
-  const auto stall = stall_meter_.record_stall(row->id, {{row->id, row->size - row->remaining_bytes}},
-                                               selector_.estimate_best_rate(store_index), read_clock_());
+  const auto stall =
+      stall_meter_.record_stall(row->id, {{row->id, settings_.size_factor * (row->size - row->remaining_bytes)}},
+                                selector_.estimate_best_rate(store_index), read_clock_());
   if (!stall || !should_move_upload(*row, *stall, delay_factor * kMinStallDuration)) return;
   lock.lock();
   ++move_counts_[key.file];
@@ -398,7 +399,9 @@ void Uploads::record_store_error(const DeliveryKey& key, std::size_t store_index
 }
 
 bool Uploads::should_move_upload(const UploadRow& row, const StallMeter::Stall& stall, Duration min_duration) {
-  if (!stall.justifies_move(row.size - row.remaining_bytes, row.remaining_bytes, min_duration)) return false;
+  if (!stall.justifies_move(settings_.size_factor * (row.size - row.remaining_bytes),
+                            settings_.size_factor * row.remaining_bytes, min_duration))
+    return false;
   return std::ranges::any_of(selector_.list_candidates({row.store_index}),
                              [&](std::size_t index) { return locations_[index].store->has_space(row.size); });
 }
@@ -414,7 +417,7 @@ Result<StallVerdict> Uploads::report_stalled_store(std::size_t store_index, cons
   StallMeter::Progress progress;
   for (const SqlRow& columns : upload_rows) {
     const UploadRow& row = rows.emplace_back(parse_upload_row(columns));
-    progress[row.id] = row.size - row.remaining_bytes;
+    progress[row.id] = settings_.size_factor * (row.size - row.remaining_bytes);
   }
   const auto stall = stall_meter_.record_stall(store_index, progress, selector_.estimate_best_rate(store_index),
                                                read_clock_(), transactions_.get_recent_latency());

@@ -69,6 +69,8 @@ struct DeliveryStoreSettings {
   Duration lease_duration = std::chrono::hours(7 * 24);
   /// Bounds the duration of a call: it stops reading back once it has read this much.
   std::uint64_t read_back_bytes_per_call = 1 << 30;
+  /// The bytes that one stored byte represents in a scaled simulation, whose stores would otherwise count as slow.
+  std::uint64_t size_factor = 1;
   const ContentHandler* content_handler = &get_default_content_handler();
 };
 

@@ -1,6 +1,7 @@
 #include "testbed/simulator/simulated_host.hpp"
 
 #include <charconv>
+#include <cmath>
 
 #include "base/wire/packet.hpp"
 #include "node/ground/ground_node.hpp"
@@ -154,6 +155,7 @@ Result<> SimulatedHost::start_process(TimePoint now) {
   } else {
     process.store_file_system = mount_disk(environment_.store_disk);
     DeliveryStoreSettings store_settings{.seed = random_()};
+    store_settings.size_factor = std::max(1L, std::lround(1 / scenario.scale));
     process.content_handler = std::make_unique<ChargedContentHandler>(
         select_content_handler(settings.symbol_format.has_payload), *process.executor);
     store_settings.content_handler = process.content_handler.get();

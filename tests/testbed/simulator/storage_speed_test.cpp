@@ -77,6 +77,23 @@ TEST(StorageSpeedTest, GroundNodesShareTheRateOfAStore) {
   EXPECT_NEAR(measure_last_receipt_s(scenario), 5, 1);
 }
 
+TEST(StorageSpeedTest, BusyStoreIsNotSlowBecauseOfTheScale) {
+  const auto count_restarted_segments = [](double scale) {
+    TestScenario scenario(1, 1, 2);
+    scenario.add_link(0, scenario.get_station(0), {.rate = 20_mbps, .delay = 5ms});
+    scenario.stores = {{"first", {.write_rate = 4_mbps}}, {"second", {.write_rate = 4_mbps}}};
+    scenario.add_file(0, 20'000'000);
+    for (int second = 0; second < 20; ++second) scenario.add_file(0, 1000, second);
+    scenario.scale = 0.01;
+    SimulationSetup setup = make_simulation_setup(scenario, {}, /*has_payload=*/false);
+    scenario.scale = scale;  // Both runs have the same node settings.
+    const RunRecord record = Simulation(scenario, std::move(setup)).finish_run();
+    return list_statistics(record, 0).back().sender.restarted_segments;
+  };
+  EXPECT_GT(count_restarted_segments(1), 0U);
+  EXPECT_EQ(count_restarted_segments(0.01), 0U);
+}
+
 TEST(StorageSpeedTest, SlowFaultEndsForWritesThatAreWaiting) {
   for (const bool is_store : {true, false}) {
     TestScenario scenario = make_fast_scenario();
