@@ -74,6 +74,7 @@ struct FlowState {
   double pending_bytes = 0;  ///< Granted or sent, and not yet at a station.
   FlowUrgency urgency;
   double start_bytes = 0;  ///< Granted by local rounds since the previous plan, at a start rate.
+  BytesPerSecond max_rate = 0;  ///< If positive, the source cannot read faster. Its coordinator limits `classes` to it.
 
   [[nodiscard]] double get_demand_bytes() const;
   /// Returns the bytes of the classes whose rank divided by kRanksPerPriority is `priority_index`.

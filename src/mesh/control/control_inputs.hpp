@@ -80,6 +80,7 @@ class ControlInputs {
   [[nodiscard]] virtual bool has_new_demand() const { return false; }
   [[nodiscard]] virtual WallClock get_wall_clock() const { return {}; }
   /// Returns the flows and the queue, net of every grant so far, and restarts the measurements of both.
+  /// `links` has an upper limit for the capacity of each link that does not take its quota.
   virtual SatelliteState sample_load(TimePoint /*now*/) { return {}; }
   virtual void apply_allocation(ScheduledAllocation /*allocation*/, TimePoint /*now*/) {}
   /// Passes solve_round(*input) to `callback` on the node's thread, at once or later.

@@ -166,6 +166,7 @@ control::Summary DomainCoordinator::build_summary(TimePoint now) {
   DomainState state = members_.take_state(round_.time + activation_delay_, period_);
   if (local_rounds_.has_plan())
     local_rounds_.adjust_state(state, delays_.collection.get_value() + delays_.solution.get_value());
+  for (auto& [id, satellite] : state) limit_and_round_flows(satellite, period_);
   const std::vector<const DomainEntry*> others = directory_.list_other_entries(now);
   const std::set<MemberId> previous_readers = std::exchange(readers_, {});
   for (const DomainEntry* entry : others) readers_.insert(entry->announcement.coordinator());

@@ -132,6 +132,7 @@ std::optional<control::Report> DomainMember::poll_report(TimePoint now) {
   control::Report report;
   SatelliteState state = context_.inputs.sample_load(now);
   state.id = context_.member;
+  const std::vector<LinkState> limits = std::exchange(state.links, {});
   convert_file_times(state, now);
   std::vector<OptionalTime> ends(context_.settings.port_count);
   for (PortIndex port = 0; port < ends.size(); ++port) {
@@ -142,6 +143,8 @@ std::optional<control::Report> DomainMember::poll_report(TimePoint now) {
     // Rounded, so that noise in these two causes no report.
     state.links.push_back(
         {port, neighbor.member, neighbor.capacity, (neighbor.delay + 1ms) / 2ms * 2ms, neighbor.has_fades});
+    if (const auto limit = std::ranges::find(limits, port, &LinkState::port); limit != limits.end())
+      state.links.back().capacity = std::min(neighbor.capacity, limit->capacity);
     if (!neighbor.planned_end) continue;
     ends[port] = std::chrono::floor<std::chrono::seconds>(*neighbor.planned_end);
     control::ContactEnd& end = *report.add_contact_ends();

@@ -37,6 +37,7 @@ DistributionTrees LocalRounds::solve_round(RoundDelays delays, TimePoint now) {
   next_time_ = std::max(next_time_ + period_, now + period_ / 2);
   Recipients recipients;
   for (auto& [id, state] : members_.take_state(now + input.activation_delay, period_)) {
+    limit_and_round_flows(state, period_);
     record_events(id, state);
     // A member that the plan lacks may be out of reach, and must then be forgotten.
     const auto satellite = satellites_.find(id);
@@ -70,7 +71,6 @@ DistributionTrees LocalRounds::solve_round(RoundDelays delays, TimePoint now) {
 void LocalRounds::adjust_state(DomainState& state, Duration remaining_time) {
   add_events(state);
   subtract_future_grants(state, to_seconds(remaining_time));
-  for (auto& [id, satellite] : state) round_flows(satellite);
 }
 
 void LocalRounds::record_events(MemberId id, const SatelliteState& state) {

@@ -1,5 +1,6 @@
 #include "mesh/control/member_table.hpp"
 
+#include <cmath>
 #include <utility>
 
 #include "mesh/allocation/mesh_graph.hpp"
@@ -18,10 +19,15 @@ FlowState* find_flow(SatelliteState& state, TenantKey tenant) {
 
 }  // namespace
 
-void round_flows(SatelliteState& state) {
+void limit_and_round_flows(SatelliteState& state, Duration period) {
   std::erase_if(state.flows, [](const FlowState& flow) { return flow.is_empty(); });
   for (FlowState& flow : state.flows) {
-    for (DemandClass& demand : flow.classes) demand.bytes = round_to_magnitude(demand.bytes);
+    double max_bytes = flow.max_rate > 0 ? std::exchange(flow.max_rate, 0) * to_seconds(period) : INFINITY;
+    for (DemandClass& demand : flow.classes) {
+      demand.bytes = round_to_magnitude(std::clamp(max_bytes, 0.0, demand.bytes));
+      max_bytes = std::max(0.0, max_bytes - demand.bytes);
+    }
+    std::erase_if(flow.classes, [](const DemandClass& demand) { return demand.bytes == 0; });
     flow.pending_bytes = round_to_magnitude(flow.pending_bytes);
   }
 }
@@ -62,7 +68,6 @@ DomainState MemberTable::take_state(TimePoint start, Duration period) {
     SatelliteState& state = domain[id] = member.state;
     for (FlowState& flow : member.state.flows) flow.express_bytes = flow.unused_bytes = 0;
 
-    round_flows(state);
     for (LinkState& link : state.links) {
       const auto end = member.contact_ends.find(link.port);
       if (end == member.contact_ends.end() || link.capacity == 0) continue;

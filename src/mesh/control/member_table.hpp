@@ -6,8 +6,9 @@
 
 namespace crossflow {
 
-/// Rounds the flows as on the wire, so that an unchanged one compares equal to its published copy. Removes empty ones.
-void round_flows(SatelliteState& state);
+/// Limits each flow's demand to its `max_rate` for `period`, and removes empty flows. Rounds them as on the wire, so that
+/// an unchanged one compares equal to its published copy.
+void limit_and_round_flows(SatelliteState& state, Duration period);
 
 class MemberTable {
  public:

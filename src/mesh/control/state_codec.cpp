@@ -64,6 +64,7 @@ void encode_record(const FlowState& flow, control::Flow& encoded) {
   encoded.set_has_overdue_file(flow.urgency.has_overdue_file);
   encoded.set_spool_pressure(encode_magnitude(flow.urgency.spool_pressure));
   encoded.set_start_bytes(encode_magnitude(flow.start_bytes));
+  encoded.set_max_rate(encode_magnitude(flow.max_rate));
 }
 
 FlowState decode_record(const control::Flow& encoded) {
@@ -76,7 +77,8 @@ FlowState decode_record(const control::Flow& encoded) {
                  .pending_bytes = decode_magnitude(encoded.pending_bytes()),
                  .urgency = {decode_magnitude(encoded.deadline_rate()), decode_magnitude(encoded.deadline_seconds()),
                              encoded.has_overdue_file(), decode_magnitude(encoded.spool_pressure())},
-                 .start_bytes = decode_magnitude(encoded.start_bytes())};
+                 .start_bytes = decode_magnitude(encoded.start_bytes()),
+                 .max_rate = decode_magnitude(encoded.max_rate())};
   for (int index = 0; index + 1 < encoded.classes_size() && flow.classes.size() < kMaxDemandClasses; index += 2) {
     flow.classes.push_back({std::min(encoded.classes(index), kPriorityCount * kRanksPerPriority - 1),
                             decode_magnitude(encoded.classes(index + 1))});

@@ -65,10 +65,18 @@ void AllocationForwarder::add_round(ScheduledAllocation round, TimePoint now) {
 SatelliteState AllocationForwarder::sample_load(TimePoint now) {
   grants_.update_flows(now);
   const double waiting_bytes = count_waiting_bytes(now);
-  return {
+  SatelliteState state{
       .flows = grants_.take_flow_states(std::max(period_, round_ ? round_->activation_delay : Duration{}), now),
       .queued_bytes = std::min(waiting_bytes, std::exchange(min_waiting_bytes_, std::nullopt).value_or(waiting_bytes)),
       .max_queue_bytes = max_queue_bytes_};
+  for (PortIndex port = 0; port < ports_.size(); ++port) {
+    UsableRate& usable_rate = ports_[port].usable_rate;
+    // A quota also expires if its data does not arrive, or if the link is down.
+    if (state.queued_bytes == 0 || !get_context().egress.get_egress_link(port)) usable_rate.discard_expired_bytes();
+    if (const BytesPerSecond limit = usable_rate.update_limit(get_context().settings.symbol_bytes, now); limit > 0)
+      state.links.push_back({.port = port, .capacity = limit});
+  }
+  return state;
 }
 
 void AllocationForwarder::queue_batch(RelayedBatch entry) {
@@ -171,7 +179,7 @@ void AllocationForwarder::advance_rounds(TimePoint now) {
 
   const TimePoint expiry_time = now - from_seconds(kMaxLagRounds * to_seconds(period_));
   grants_.expire_grants(expiry_time);
-  for (Port& port : ports_) port.quota.expire_bytes(expiry_time);
+  for (Port& port : ports_) port.usable_rate.add_expired_bytes(port.quota.expire_bytes(expiry_time));
 }
 
 void AllocationForwarder::set_current_round(std::optional<ScheduledAllocation> round) {
@@ -358,6 +366,7 @@ ByteCount AllocationForwarder::send_own_data(std::size_t flow_index, FileChoice 
 
 ByteCount AllocationForwarder::start_handoff(const Slot& slot, SymbolBatch batch, TimePoint now) {
   const ByteCount byte_count = batch.get_byte_count(get_context().settings.symbol_bytes);
+  ports_[slot.port].usable_rate.add_sent_bytes(byte_count);
   if (slot.uses_quota) ports_[slot.port].quota.consume_bytes(static_cast<double>(byte_count));
   // Data that later queues hold back would use up the link's credit, and so leave the bottleneck idle.
   if (ports_[slot.port].allocation.is_bottleneck) batch.header.deadline = std::min(batch.header.deadline, now);

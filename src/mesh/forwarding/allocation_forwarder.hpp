@@ -20,7 +20,7 @@ class AllocationForwarder final : public Forwarder {
 
   void set_policy(const std::shared_ptr<const FleetPolicy>& policy) override { grants_.set_policy(policy); }
   void add_round(ScheduledAllocation round, TimePoint now);
-  /// Returns the flows and the queue, and restarts their measurement.
+  /// Returns the flows, the queue and the links that have a usable rate as their capacity, and restarts their measurement.
   SatelliteState sample_load(TimePoint now);
 
   [[nodiscard]] Rate get_allocated_rate(PortIndex port) const { return ports_[port].allocation.rate; }
@@ -37,6 +37,7 @@ class AllocationForwarder final : public Forwarder {
     TimePoint spare_time;       ///< When own data without a grant may next use this port.
     TimePoint express_time;
     RelayQueue labeled_queue;  ///< Relayed data on start routes.
+    UsableRate usable_rate;
   };
   struct Slot {
     PortIndex port = 0;

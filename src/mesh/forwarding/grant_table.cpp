@@ -107,8 +107,10 @@ void GrantTable::expire_grants(TimePoint time) {
   const std::span<const FlowBacklog> backlogs = context_.source.get_flows();
   for (std::size_t index = 0; Flow & flow : flows_) {
     const double byte_count = flow.quotas[0].expire_bytes(time) + flow.quotas[1].expire_bytes(time);
-    // A flow that its own disk limits is owed nothing.
-    if (backlogs[index++].is_ready) flow.state.unused_bytes += byte_count;
+    const FlowBacklog& backlog = backlogs[index++];
+    if (backlog.unsent_bytes == 0) continue;
+    flow.state.unused_bytes += byte_count;
+    if (!backlog.is_ready) flow.read_rate.add_expired_bytes(byte_count);
   }
 }
 
@@ -158,6 +160,7 @@ std::optional<std::size_t> GrantTable::select_any_flow() const {
 void GrantTable::record_sent(std::size_t flow_index, ByteCount byte_count, bool is_express) {
   Flow& flow = flows_[flow_index];
   flow.last_send_number = ++send_count_;
+  flow.read_rate.add_sent_bytes(byte_count);
   if (!is_express) {
     flow.state.pending_bytes += static_cast<double>(byte_count);
     return;
@@ -198,6 +201,7 @@ std::vector<FlowState> GrantTable::take_flow_states(Duration transit_time, TimeP
     flow.state.pending_bytes =
         std::max(0.0, pending_fraction * state.pending_bytes -
                           kTransitDecrementSymbols * static_cast<double>(context_.settings.symbol_bytes));
+    state.max_rate = flow.read_rate.update_limit(context_.settings.symbol_bytes, now);
     flow.sampled_bytes = context_.source.get_flows()[index].unsent_bytes;
     state.classes = classify_demand(context_.source, index, context_.settings);
     state.subtract_grant(flow.quotas[0].count_bytes_due_before(TimePoint::max()),

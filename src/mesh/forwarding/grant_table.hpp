@@ -8,6 +8,7 @@
 #include "mesh/allocation/round_output.hpp"
 #include "mesh/forwarding/forwarder.hpp"
 #include "mesh/forwarding/quota.hpp"
+#include "mesh/forwarding/usable_rate.hpp"
 
 namespace crossflow {
 
@@ -78,6 +79,7 @@ class GrantTable {
     ByteCount sampled_bytes = 0;  ///< Unsent at the last take_flow_states().
     ByteCount unsent_bytes = 0;   ///< At the last update_flows().
     OptionalTime new_file_time;
+    UsableRate read_rate;
     std::uint64_t last_send_number = 0;
     OptionalTime express_start_time;  ///< Since when the flow's next file has been small.
     ByteCount express_bytes = 0;      ///< Since then.

@@ -126,7 +126,8 @@ TEST_F(LocalRoundsTest, OutputsStayFiniteUnderExtremeReportsAndRecover) {
          .unused_bytes = draw_value() - draw_value(),
          .pending_bytes = draw_value(),
          .urgency = {draw_value(), draw_value(), draw_value() > 1, draw_value()},
-         .start_bytes = draw_value()}};
+         .start_bytes = draw_value(),
+         .max_rate = draw_value()}};
     mesh.run_for(300ms);
     for (NodeId id = 0; id < 6; ++id) ASSERT_TRUE(std::isfinite(get_granted_ratio(id))) << iteration;
     ASSERT_LE(mesh.get_planned_rate(1, 6), 1.01 * kDownlinkRate) << iteration;

@@ -53,6 +53,41 @@ TEST(AllocationTest, AFileBehindASlowLinkEndsWithItsTenantsShorterFiles) {
   EXPECT_LT(run_without_payload(scenario).deliveries[0].released_s.value(), 36);
 }
 
+TEST(AllocationTest, AShareThatASlowDiskCannotUseMovesToAnotherSatellite) {
+  for (const double max_read_delay_s : {1.0, 100.0}) {
+    TestScenario scenario(3, 1, 1);
+    for (const NodeIndex source : {0, 1}) scenario.add_link(source, 2, make_link(20_mbps));
+    scenario.add_link(2, scenario.get_station(0), make_link(16_mbps));
+    scenario.add_file(0, 70'000'000);
+    for (const char* tenant : {"alpha", "beta"}) scenario.add_file(1, 140'000'000, 0, tenant);
+    scenario.duration_s = 62;
+    scenario.drain_s = 0;
+    scenario.must_drain = false;
+    SimulationSetup setup = make_simulation_setup(scenario, {}, /*has_payload=*/true);
+    setup.faults.push_back({.kind = FaultKind::SlowDisk, .duration = 100s, .magnitude = max_read_delay_s});
+    const RunScores scores = Simulation(scenario, std::move(setup)).finish_run().scores;
+    EXPECT_GT(scores.efficiency, 0.92) << max_read_delay_s;
+    EXPECT_GT(scores.worst_window.value().ratio, 0.9) << max_read_delay_s;
+  }
+}
+
+TEST(AllocationTest, DataTakesADetourAroundARelayThatReadsItsSocketSlowly) {
+  TestScenario scenario(4, 1, 1);
+  for (const auto& [from, to] : {std::pair<NodeIndex, NodeIndex>(0, 1), {1, 3}})
+    scenario.add_link(from, to, make_link(2500_mbps));
+  for (const auto& [from, to] : {std::pair<NodeIndex, NodeIndex>(0, 2), {2, 3}})
+    scenario.add_link(from, to, {.rate = 2500_mbps, .delay = 20ms, .loss = 0.02});
+  scenario.add_link(3, scenario.get_station(0), make_link(1000_mbps));
+  scenario.backhaul_rate = 10'000_mbps;
+  scenario.relay_buffer_bytes = 128 << 20;
+  scenario.add_file(0, 4'000'000'000);
+  scenario.slow_faults.push_back({.at_s = 2, .duration_s = 100, .index = 1, .limit = {.receive_rate = 200_mbps}});
+  scenario.duration_s = 20;
+  scenario.drain_s = 0;
+  scenario.must_drain = false;
+  EXPECT_GT(run_without_payload(scenario).scores.efficiency, 0.8);
+}
+
 TEST(AllocationTest, ASlowCoreLengthensTheRounds) {
   const auto count_rounds = [](double core_slowdown) {
     TestScenario scenario = make_grid_scenario(/*bytes_per_flow=*/50'000'000);
