@@ -17,14 +17,20 @@ constexpr std::int64_t kInflowValue = 24 * kTierCost;
 static_assert(kInflowValue < std::int64_t{1} << 32, "FlowArc::cost has this limit");
 /// A new backlog starts at this multiple of its share, which makes up for its wait.
 constexpr double kStartRateFactor = 1.5;
-/// Several domains may start at once, and none can reserve the bottleneck, so each takes at most this part of it.
+/// No domain can reserve the bottleneck, so the starts of all its tenants take at most this part of it.
 constexpr double kMaxStartCutFraction = 0.15;
+/// The starts of all domains together offer at most this multiple of it.
+constexpr double kMaxStartLoad = 3;
 /// A tenant's part of a surplus follows its planned rate, plus this much of its part of the domain's exits by weight.
 constexpr double kSurplusWeightFraction = 0.3;
 
 /// True if no bottleneck limits the satellite's flows.
 bool has_unlimited_level(const SatelliteAllocation& satellite) {
   return std::isinf(satellite.rate_per_weight.to_bytes_per_second());
+}
+
+BytesPerSecond compute_max_start_rate(const RoundOutput& plan, const SatelliteAllocation& satellite) {
+  return std::min(kMaxStartCutFraction, kMaxStartLoad * plan.member_fraction) * satellite.cut_rate;
 }
 
 TenantAccount get_account(const RoundOutput& plan, TenantKey tenant) {
@@ -136,6 +142,7 @@ class LocalSolver {
       if (state.classes.empty() || !satellite.has_path) continue;
       Pool& pool = find_or_add_pool(state.tenant);
       const BytesPerSecond start_rate = compute_start_rate(round_.output, satellite, state);
+      max_start_rate_ = std::max(max_start_rate_, compute_max_start_rate(round_.output, satellite));
       pool.weight = state.weight;
       pool.start_rate = std::max(pool.start_rate, start_rate);
       pool.demand += state.get_demand_bytes() / period_;
@@ -164,9 +171,15 @@ class LocalSolver {
   /// A shortage is divided in proportion to the planned rates, and a surplus by weight.
   void add_tenant_arcs() {
     double total_weight = 0;
-    for (const auto& [tenant, pool] : pools_) total_weight += pool.weight;
+    BytesPerSecond total_start_rate = 0;
     for (const auto& [tenant, pool] : pools_) {
+      total_weight += pool.weight;
+      total_start_rate += std::min(pool.start_rate, pool.demand);
+    }
+    for (auto& [tenant, pool] : pools_) {
       if (pool.demand == 0) continue;
+      if (total_start_rate > max_start_rate_)
+        pool.start_rate = std::min(pool.start_rate, pool.demand) * max_start_rate_ / total_start_rate;
       if (pool.start_rate > 0) arcs_.push_back({ground_, pool.vertex, pool.start_rate, -kStartValue});
       const BytesPerSecond surplus_unit =
           (pool.planned_rate + kSurplusWeightFraction * exit_capacity_ * pool.weight / total_weight) / 2;
@@ -234,6 +247,7 @@ class LocalSolver {
   LocalRound round_;
   std::vector<MeshLink> links_;  ///< From the members.
   BytesPerSecond exit_capacity_ = 0;
+  BytesPerSecond max_start_rate_ = 0;  ///< Of all tenants together.
   std::map<TenantKey, Pool> pools_;
   std::vector<Flow> flows_;
   std::vector<FlowArc> arcs_;
@@ -248,7 +262,7 @@ BytesPerSecond compute_start_rate(const RoundOutput& plan, const SatelliteAlloca
   const Rate used_rate = share != plan.shares.end() && share->tenant == flow.tenant ? share->rate : Rate();
   const BytesPerSecond rate =
       kStartRateFactor * flow.weight * satellite.rate_per_weight.to_bytes_per_second() + flow.min_rate;
-  return std::clamp(rate - used_rate.to_bytes_per_second(), 0.0, kMaxStartCutFraction * satellite.cut_rate);
+  return std::clamp(rate - used_rate.to_bytes_per_second(), 0.0, compute_max_start_rate(plan, satellite));
 }
 
 LocalRound solve_local_round(const RoundInput& input, const std::vector<bool>& is_member, RoundOutput plan) {

@@ -279,7 +279,10 @@ void DomainCoordinator::distribute_solution(TimePoint now) {
   const std::shared_ptr<const Solution> solution = std::move(solution_);
   const RoundInput& input = *solution->input;
   const RoundOutput& output = *solution->output;
-  delays_.solution.add_sample(std::min(now - solution->start_time, kValidPeriods * period_));
+  const Duration solution_time = std::min(now - solution->start_time, kValidPeriods * period_);
+  // A new load can multiply the solver's time, and a plan that outlasts its period grants files that have ended.
+  if (solution_time > 2 * std::max(delays_.solution.get_value(), context_.settings.round_period)) delays_.solution = {};
+  delays_.solution.add_sample(solution_time);
   accounts_ = output.accounts;
   if (is_lowest_coordinator()) usage_.send_request(input, output, now);
   Recipients recipients = solution->recipients;

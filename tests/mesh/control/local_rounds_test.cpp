@@ -75,6 +75,21 @@ TEST_F(LocalRoundsTest, AHeavyNewBacklogTakesLittleOfAnotherDomainsBottleneckBef
   EXPECT_LE(get_granted_ratio(2), 0.16);
 }
 
+TEST_F(LocalRoundsTest, ManyNewBacklogsTogetherTakeLittleOfAnotherDomainsBottleneckBeforeThePlan) {
+  for (TenantKey tenant = 2; tenant < 20; ++tenant) mesh.add_flow(5, tenant);
+  mesh.run_for(600ms);
+  EXPECT_NEAR(get_granted_ratio(5), 0.15, 0.01);
+}
+
+TEST_F(LocalRoundsTest, ThePlansPeriodFollowsAJumpOfTheSolversTimeWithinThreePlans) {
+  mesh.solver_time = 0ms;
+  mesh.run_for(60s);
+  mesh.solver_time = 1500ms;
+  mesh.run_for(4 * mesh.solver_time + 500ms);
+  // It is two periods plus the activation delay.
+  EXPECT_GT(mesh.get_node(5).round.plan_delay, 2 * mesh.solver_time);
+}
+
 // Each domain could start these arrivals anew under every plan, which therefore never saw a backlog.
 TEST_F(LocalRoundsTest, ASteadyArrivalInEveryDomainGetsOnlyItsShare) {
   for (const NodeId id : {2, 5}) add_empty_flow(id, /*tenant=*/2);
