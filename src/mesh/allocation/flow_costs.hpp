@@ -54,7 +54,8 @@ inline std::uint32_t add_source_vertex(const RoundInput& input, std::uint32_t in
 }
 
 /// A queue's error is corrected over this time, which is twice the delay of that feedback, so the loop does not ring.
-/// A plan takes effect as soon as it is solved, on a state that local rounds keep current, so its delay is half as long.
+/// A plan takes effect as soon as it is solved, on a state that local rounds keep current, so its delay is half as
+/// long.
 inline double compute_queue_correction_seconds(const RoundInput& input) {
   return (input.local_period ? 1 : 2) * to_seconds(input.activation_delay + 2 * input.period);
 }

@@ -73,7 +73,7 @@ struct FlowState {
   double unused_bytes = 0;
   double pending_bytes = 0;  ///< Granted or sent, and not yet at a station.
   FlowUrgency urgency;
-  double start_bytes = 0;  ///< Granted by local rounds since the previous plan, at a start rate.
+  double start_bytes = 0;       ///< Granted by local rounds since the previous plan, at a start rate.
   BytesPerSecond max_rate = 0;  ///< If positive, the source cannot read faster. Its coordinator limits `classes` to it.
 
   [[nodiscard]] double get_demand_bytes() const;

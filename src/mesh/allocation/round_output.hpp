@@ -85,7 +85,7 @@ struct RoundOutput {
   UsageMap usage;
   std::uint64_t pivot_count = 0;        ///< Of the minimum-cost flow. It measures the work without a clock.
   BytesPerSecond fading_link_rate = 0;  ///< The preferred limit for a crosslink with fades.
-  double member_fraction = 1;  ///< Only for local rounds: the domain's part of the plan's satellites.
+  double member_fraction = 1;           ///< Only for local rounds: the domain's part of the plan's satellites.
 };
 
 /// One satellite's part of a round, with the times in its own clock.

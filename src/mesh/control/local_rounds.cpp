@@ -28,8 +28,10 @@ void LocalRounds::set_plan(const RoundInput& input, const RoundOutput& output, c
     if (ids.contains(satellite.id))
       satellites_[satellite.id] = {{satellite.id, satellite.links}, output.satellites[index]};
   }
-  plan_ = {.shares = output.shares, .accounts = output.accounts, .fading_link_rate = output.fading_link_rate,
- .member_fraction = static_cast<double>(members.size()) / static_cast<double>(input.satellites.size())};
+  plan_ = {.shares = output.shares,
+           .accounts = output.accounts,
+           .fading_link_rate = output.fading_link_rate,
+           .member_fraction = static_cast<double>(members.size()) / static_cast<double>(input.satellites.size())};
 }
 
 DistributionTrees LocalRounds::solve_round(RoundDelays delays, TimePoint now) {

@@ -6,8 +6,8 @@
 
 namespace crossflow {
 
-/// Limits each flow's demand to its `max_rate` for `period`, and removes empty flows. Rounds them as on the wire, so that
-/// an unchanged one compares equal to its published copy.
+/// Limits each flow's demand to its `max_rate` for `period`, and removes empty flows. Rounds them as on the wire, so
+/// that an unchanged one compares equal to its published copy.
 void limit_and_round_flows(SatelliteState& state, Duration period);
 
 class MemberTable {

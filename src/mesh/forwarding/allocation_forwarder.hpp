@@ -20,7 +20,8 @@ class AllocationForwarder final : public Forwarder {
 
   void set_policy(const std::shared_ptr<const FleetPolicy>& policy) override { grants_.set_policy(policy); }
   void add_round(ScheduledAllocation round, TimePoint now);
-  /// Returns the flows, the queue and the links that have a usable rate as their capacity, and restarts their measurement.
+  /// Returns the flows, the queue and the links that have a usable rate as their capacity, and restarts their
+  /// measurement.
   SatelliteState sample_load(TimePoint now);
 
   [[nodiscard]] Rate get_allocated_rate(PortIndex port) const { return ports_[port].allocation.rate; }

@@ -13,7 +13,11 @@ namespace {
 SatelliteState make_satellite(MemberId id) {
   return {id,
           {{0, std::nullopt, 0x1p20, 4ms}, {1, 9, 0x1p21, 6ms}},
-          {{.tenant = 7, .classes = {{150, 0x1p24}}, .urgency = {1024, 16, true, 0.5}, .start_bytes = 512, .max_rate = 256}},
+          {{.tenant = 7,
+            .classes = {{150, 0x1p24}},
+            .urgency = {1024, 16, true, 0.5},
+            .start_bytes = 512,
+            .max_rate = 256}},
           4096,
           8192};
 }

@@ -1,4 +1,6 @@
 // The allocation in whole simulated fleets, on workloads at the edges of its design.
+#include <gtest/gtest-spi.h>
+
 #include "tests/testbed/simulator/test_scenario.hpp"
 
 namespace crossflow {
@@ -71,21 +73,34 @@ TEST(AllocationTest, AShareThatASlowDiskCannotUseMovesToAnotherSatellite) {
   }
 }
 
-TEST(AllocationTest, DataTakesADetourAroundARelayThatReadsItsSocketSlowly) {
+/// From second 2, the relay on the shorter of two paths reads its socket at `receive_rate`.
+double measure_efficiency_with_slow_relay(Rate receive_rate, Rate downlink_rate) {
   TestScenario scenario(4, 1, 1);
   for (const auto& [from, to] : {std::pair<NodeIndex, NodeIndex>(0, 1), {1, 3}})
     scenario.add_link(from, to, make_link(2500_mbps));
   for (const auto& [from, to] : {std::pair<NodeIndex, NodeIndex>(0, 2), {2, 3}})
     scenario.add_link(from, to, {.rate = 2500_mbps, .delay = 20ms, .loss = 0.02});
-  scenario.add_link(3, scenario.get_station(0), make_link(1000_mbps));
+  scenario.add_link(3, scenario.get_station(0), make_link(downlink_rate));
   scenario.backhaul_rate = 10'000_mbps;
   scenario.relay_buffer_bytes = 128 << 20;
   scenario.add_file(0, 4'000'000'000);
-  scenario.slow_faults.push_back({.at_s = 2, .duration_s = 100, .index = 1, .limit = {.receive_rate = 200_mbps}});
+  scenario.slow_faults.push_back({.at_s = 2, .duration_s = 100, .index = 1, .limit = {.receive_rate = receive_rate}});
   scenario.duration_s = 20;
   scenario.drain_s = 0;
   scenario.must_drain = false;
-  EXPECT_GT(run_without_payload(scenario).scores.efficiency, 0.8);
+  const double efficiency = run_without_payload(scenario).scores.efficiency.value();
+  testing::Test::RecordProperty("efficiency", std::to_string(efficiency));
+  return efficiency;
+}
+
+TEST(AllocationTest, DataTakesADetourAroundARelayThatReadsItsSocketSlowly) {
+  EXPECT_GT(measure_efficiency_with_slow_relay(200_mbps, 1000_mbps), 0.8);
+}
+
+// The relay's allocations wait in its socket for 2.7 s, and the rounds reserve the downlink for its queue.
+TEST(AllocationTest, RelayWithSecondsOfDataInItsSocketLeavesTheDownlinkToOthers) {
+  const double efficiency = measure_efficiency_with_slow_relay(50_mbps, 500_mbps);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(efficiency, 0.8), "efficiency");
 }
 
 TEST(AllocationTest, ASlowCoreLengthensTheRounds) {
