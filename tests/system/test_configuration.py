@@ -26,6 +26,7 @@ CONTACT = {"port": 0, "peer_name": "other", "start": 0, "end": 10}
         ({"ports": [{"peer": "127.0.0.1:1", "rate_mpbs": 1}]}, "ports[0].rate_mpbs: unknown key"),
         ({"mtu": "1500"}, "mtu: expected an integer from 576 to 9216"),
         ({"spool_bytes": -1}, "spool_bytes: expected an integer"),
+        ({"source_rate_mbps": -1}, "source_rate_mbps: expected"),
         ({"min_segment_bytes": 5_242_879}, "min_segment_bytes: expected at least 5242880"),
         ({"listen": "127.0.0.1"}, "write HOST:PORT"),
         ({"listen": "127.0.0.1:70000"}, "write HOST:PORT"),

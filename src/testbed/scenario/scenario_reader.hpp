@@ -8,7 +8,7 @@ namespace crossflow {
 inline constexpr std::size_t kMaxScenarioNodes = 100'000;
 inline constexpr std::size_t kMaxScenarioStations = 4'096;
 inline constexpr std::size_t kMaxGroundNodes = 256;
-inline constexpr std::size_t kMaxScenarioStores = 256;
+inline constexpr std::size_t kMaxScenarioStores = 128;  ///< The limit of a catalog.
 inline constexpr std::size_t kMaxBackhaulRules = 4'096;
 inline constexpr std::size_t kMaxScenarioRows = 10'000'000;
 inline constexpr PortIndex kMaxTerminal = 255;

@@ -23,7 +23,7 @@ struct SharedLimit {
 };
 
 struct LimitTable {
-  static constexpr std::size_t kMaxStoreCount = 256;
+  static constexpr std::size_t kMaxStoreCount = 128;
 
   struct Store {
     char directory[PATH_MAX];  ///< Canonical, and with a final slash.

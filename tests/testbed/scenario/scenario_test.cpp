@@ -178,5 +178,13 @@ TEST(GeneratedContentTest, AnyRangeMatchesTheSequentialGenerator) {
   }
 }
 
+TEST(ScenarioTest, RefusesMoreStoresThanACatalogHas) {
+  SampleScenario sample;
+  for (int index = 0; index < 128; ++index) sample.stores += fmt::format("store-{}\n", index);
+  EXPECT_TRUE(sample.read_files({}));
+  sample.stores += "excess\n";
+  EXPECT_FALSE(sample.read_files({}));
+}
+
 }  // namespace
 }  // namespace crossflow
