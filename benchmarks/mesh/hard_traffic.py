@@ -7,7 +7,7 @@ shares. Only the link rates are scaled, so that all downlinks together have --ra
 
   burst     1,000 files a second of 10 to 500 kB, from all tenants
   huge      the same, beside one file of --huge-bytes
-  ground    an outage of the backhauls, the ground nodes, the store and the catalog, during which the spools fill
+  ground    an outage of all ground nodes, the store and the catalog, during which the spools fill
   stations  the same with the stations too
   backhaul  an outage of only the backhauls
   store     an outage of only the store and the catalog, whose servers end
@@ -84,12 +84,8 @@ def draw_transfers(case: str, satellites: list[str], options: argparse.Namespace
 
 
 def write_outage(directory: Path, case: str, stations: list[str], options: argparse.Namespace) -> None:
-    if case in ("ground", "stations", "backhaul"):
-        rows = [[station, node, 1, EVENT_START_S, get_event_end_s(case, options)]
-                for station in stations for node in GROUND_NODES]
-        write_csv(directory / "backhauls.csv", "node_a node_b loss start_s end_s", rows)
-    killed_nodes = {"ground": GROUND_NODES, "stations": GROUND_NODES + stations}.get(case, [])
-    faults = [[EVENT_START_S, node, "kill", options.outage_s] for node in killed_nodes]
+    nodes = {"ground": GROUND_NODES, "stations": GROUND_NODES + stations, "backhaul": GROUND_NODES}.get(case, [])
+    faults = [[EVENT_START_S, node, "isolate" if case == "backhaul" else "kill", options.outage_s] for node in nodes]
     write_csv(directory / "faults.csv", "at_s node action duration_s", faults)
 
 
