@@ -73,6 +73,8 @@ run_store_suite() {
   scripts/install-minio.sh
   "$PYTHON" benchmarks/store/store_targets.py --repeats 3 | tee "$output_directory/store.jsonl"
   "$PYTHON" benchmarks/store/sustained_load.py | tee "$output_directory/sustained.jsonl"
+  "$PYTHON" benchmarks/store/huge_file.py | tee "$output_directory/huge_file.jsonl"
+  "$PYTHON" benchmarks/mesh/hard_traffic.py --seed "${seeds[0]}" | tee "$output_directory/hard_traffic.jsonl"
 }
 
 run_emulated_suite() {
