@@ -175,7 +175,8 @@ def find_lost_commands(facts: Facts) -> Violations:
         if item["state"] in ("succeeded", "failed") and facts.commands.get(item["id"], item)["state"] != item["state"]:
             yield item, facts.commands[item["id"]]
     for event in facts.select("result"):
-        if event["status"] == 404 and confirmation_times.get(event["id"], event["start"]) < event["start"]:
+        is_confirmed = confirmation_times.get(event["id"], event["start"]) < event["start"]
+        if event["status"] == 404 and is_confirmed and not facts.may_be_stale(event):
             yield event
     for event, page in facts.list_objects("final_commands"):
         finished_ids = {item["id"] for item in page["commands"] if item["state"] in ("succeeded", "failed")}

@@ -110,9 +110,9 @@ class Facts:
             for loss in self.select("store_removal"))
 
     def may_be_lost(self, key: str) -> bool:
-        """Whether the file's only copy was in a store that was destroyed."""
+        """Whether the file's only copy was in a store that was destroyed or restored."""
         destroyed = tuple(event["location"] + "/" for event in self.select("store_removal")
-                          if event["reason"] == "destroyed")
+                          if event["reason"] != "retired")
         locations = self.list_locations(key, math.inf)
         return self.may_be_forgotten(key) or (not key.startswith(f"{self.two_copy_tenant}/") and bool(destroyed) and (
             not locations or any(location.startswith(destroyed) for location in locations)))

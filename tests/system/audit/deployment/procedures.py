@@ -20,7 +20,7 @@ from audit.deployment.site import FIRST_GROUP_ID, GROUND_NODES, SATELLITES, TWO_
 from audit.deployment.tenants import Tenants
 from audit.history import format_key
 
-STORE_PROCEDURES = ["add_store", "retire_store", "destroy_store"]
+STORE_PROCEDURES = ["add_store", "retire_store", "destroy_store", "restore_store"]
 CATALOG_PROCEDURES = ["restore_catalog", "lose_catalog", "lose_store_and_catalog"]
 POSTGRES_PROCEDURES = ["fail_over", "run_two_primaries"]
 ADOPTION_REQUESTS = "another catalog", "an adoption rebuilds it", "the catalog lists", "the catalog lacks"
@@ -182,6 +182,26 @@ class Procedures:
         self.restart_tenant_services()
         self.finish_repair()
 
+    def restore_store(self, generator: random.Random) -> None:
+        """The tenants take the files that reappear without recording them: no ground node has published them again."""
+        stores = [store for store in self.site.list_live_stores() if not store.is_bucket]
+        if not stores:
+            return
+        store = generator.choice(stores)
+        current, backup = (Path(f"volume-{store.index}", name) for name in ("store", "backup"))
+        with self.stop_catalog_users(is_rollback=False), store.lock, self.tenants.lock:
+            run_shell(f"cp --archive {current} {backup}")
+        time.sleep(generator.uniform(3, 8))
+        with self.stop_catalog_users(is_rollback=False), store.lock, self.tenants.lock:
+            for release in list(backup.glob("[!.]*/*")):
+                if not (current / release.relative_to(backup)).exists():
+                    shutil.rmtree(release)
+            shutil.rmtree(current)
+            backup.rename(current)
+            self.site.recorder.add_event("store_removal", location=store.location, reason="restored")
+        self.repeat_store_command("adopt")
+        self.finish_repair()
+
     def finish_repair(self) -> None:
         """Until its end, the loss of another store may cost files with two copies."""
         def has_all_copies() -> bool:
@@ -215,7 +235,7 @@ class Procedures:
                 copy_database(self.get_sqlite_path(), self.backup_path)
 
     @contextmanager
-    def stop_catalog_users(self) -> Iterator[None]:
+    def stop_catalog_users(self, is_rollback: bool = True) -> Iterator[None]:
         services = [service for name, service in self.site.services.items()
                     if name in GROUND_NODES or name not in self.site.fleet.nodes]
         with ExitStack() as locks:
@@ -228,7 +248,8 @@ class Procedures:
             for service in services:
                 service.stop_process()
             yield
-            self.site.recorder.add_event("rollback", start)
+            if is_rollback:
+                self.site.recorder.add_event("rollback", start)
             for service in services:
                 service.start_process()
 

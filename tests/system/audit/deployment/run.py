@@ -30,7 +30,7 @@ class Run:
         # PostgreSQL stops when the thread that started it exits, and the threads of a pool do not.
         self.executor = ThreadPoolExecutor(max_workers=100)
         self.loops: list[tuple[threading.Event, Future[None]]] = []
-        self.senders = Senders(site)
+        self.senders = Senders(site, large_file_percent=(1, 4)[seed // 2 % 2])
         self.tenants = Tenants(site, self.senders)
         self.faults = Faults(site, self.faults_end)
         self.procedures = Procedures(site, self.tenants, self.faults,

@@ -29,8 +29,9 @@ def choose_recent(generator: random.Random, items: list[Any]) -> Any:
 class Senders:
     """Thread-safe: each loop passes its own generator."""
 
-    def __init__(self, site: Site) -> None:
+    def __init__(self, site: Site, large_file_percent: int) -> None:
         self.site = site
+        self.size_weights = 10, 66 - large_file_percent, 22, 2, large_file_percent
         self.numbers = count()
         self.files: list[tuple[str, File]] = []  # With the satellite.
         self.products: list[tuple[str, str]] = []  # With the tenant.
@@ -44,7 +45,7 @@ class Senders:
         tenant = tenant or generator.choices(list(TENANT_WEIGHTS), list(TENANT_WEIGHTS.values()))[0]
         sizes = [generator.choice(BOUNDARY_SIZES), generator.randrange(40_000), generator.randrange(400_000),
                  generator.randrange(1 << 20, 2 << 20), generator.choice(LARGE_SIZES)]
-        [size] = generator.choices(sizes, (10, 65, 22, 2, 1) if tenant != "ais" else (1, 2, 6, 0, 0))
+        [size] = generator.choices(sizes, self.size_weights if tenant != "ais" else (1, 2, 6, 0, 0))
         file = {"tenant": tenant, "file_id": name, "name": name, "size": size} | overrides
         return file | {"sha256": compute_hash(generate_content(file))}
 
