@@ -56,7 +56,7 @@ feature's own tests cover it, without overlapping faults.
 | With two copies, the loss of a store costs no file, also together with the catalog, and the count is restored | `wrong_losses`, `missing_copies`, `failed_reads`, `timeouts` |
 | With one copy, `store lost` lists what the store took, and warns of what is unknown | `wrong_losses`, `missing_copies`, `unreported_gaps` |
 | No node uses an empty mount point | `missing_copies`, `repeated_releases` |
-| A restored store is refused until its adoption | The satellite run's mistakes |
+| A restored store is refused until its adoption, and costs only its later files with one copy | `wrong_losses`, `missing_copies`, `repeated_releases`, for a directory. A bucket: none |
 | Data of earlier versions migrates whole, and nodes upgrade one by one | None |
 
 ## Operations

@@ -123,6 +123,7 @@ OptionalTime AcceptanceReporter::get_wake_time() const {
 }
 
 void AcceptanceReporter::poll(TimePoint now) {
+  if (now > poll_time_) previous_poll_time_ = std::exchange(poll_time_, now);
   if (!router_.has_next_hop() && !is_confirmed_) {
     // The batch is repeated as soon as there is a path again.
     timeout_.reset_delay();
@@ -146,7 +147,7 @@ void AcceptanceReporter::poll(TimePoint now) {
   batch_->set_unreported_count(unreported_keys_.size());
   batch_->clear_complete_time_ms();
   if (has_ended_inventory_ && unreported_keys_.empty())
-    batch_->set_complete_time_ms(to_unix_milliseconds(inputs_.to_wall_time(now)));
+    batch_->set_complete_time_ms(to_unix_milliseconds(inputs_.to_wall_time(previous_poll_time_)));
   add_progress();
   acceptances::SignedBatch message;
   message.set_batch(batch_->SerializeAsString());

@@ -61,6 +61,9 @@ class AcceptanceReporter final : public OperationsEndpoint {
   std::uint32_t repetition_count_ = 0;  // Of the current batch.
   double budget_bytes_;                 // Negative after a large batch.
   TimePoint budget_time_;
+  TimePoint poll_time_ = budget_time_;
+  // A client gets its response up to one step before the sender has the file, so a batch is complete only as of this.
+  TimePoint previous_poll_time_ = budget_time_;
   std::uint64_t counted_symbols_ = 0;
 };
 

@@ -101,11 +101,13 @@ def find_unreported_gaps(facts: Facts) -> Violations:
 @register_check
 def find_wrong_answers(facts: Facts) -> Violations:
     """/v1/releases/ID and /v1/progress/ID agree with the receipts and with the final listing."""
+    resolutions = facts.select("resolve")
     for event in facts.select("lookup", "progress"):
         key, state = event["key"], event["objects"][0].get("state")
         if event["status"] not in (200, 404, 409) or key in facts.reopened_keys or facts.may_be_stale(event):
             continue
-        if state == "missing" and facts.may_be_lost(key):
+        is_unresolved = any(answer["key"] == key and answer["end"] > event["start"] for answer in resolutions)
+        if (state == "missing" or is_unresolved) and facts.may_be_lost(key):  # Listings omit an unresolved file.
             continue
         is_final = state in UNRELEASED_STATES or event["status"] == 409
         if (key not in facts.releases if state == "released"
@@ -245,9 +247,7 @@ def find_unlisted_acceptances(facts: Facts) -> Violations:
         for satellite in (item for item in event["satellites"] if item["complete_time"]):
             complete_time = parse_time(satellite["complete_time"])
             for key, start, end in intervals[satellite["node"]]:
-                is_omitted = start < complete_time and event["end"] < end and key not in keys
-                # The client's response can precede the sender's next step, and a suspension can separate them.
-                if is_omitted and not facts.has_suspension(satellite["node"], start, complete_time):
+                if start < complete_time and event["end"] < end and key not in keys:
                     yield event["node"], event["start"], satellite, key
 
 
@@ -280,7 +280,7 @@ def find_undocumented_results(facts: Facts) -> Violations:
     for event in facts.events:
         is_crash = event["kind"] == "exit" and (event["code"] not in range(7) or "-api" not in event["name"]
                                                 and not event["name"].startswith("deliver-"))
-        is_killed = event.get("exit_code") == -9 and facts.has_rollback(event["start"], event["end"])
+        is_killed = event.get("exit_code") == -9 and event["is_stopped"]
         if is_crash or event.get("status") == 500 or (event.get("exit_code", 0) not in range(7) and not is_killed):
             yield event
 

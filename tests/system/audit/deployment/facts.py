@@ -75,10 +75,6 @@ class Facts:
         """Whether the catalog was restored or lost, or had two primaries, in that interval."""
         return any(event["start"] <= end and start <= event["end"] for event in self.select("rollback"))
 
-    def has_suspension(self, node: str, start: float, end: float) -> bool:
-        return any(event["target"] == node and event["fault"] in ("pause", "slow") and event["start"] <= end
-                   and start <= event["end"] for event in self.select("fault"))
-
     def may_lack_backup(self, copy: Event) -> bool:
         """Whether a rollback can have undone this delivery. Its backup takes a second, and waits for faults."""
         end = copy["end"] + BACKUP_DELAY_S

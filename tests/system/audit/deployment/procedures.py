@@ -243,6 +243,7 @@ class Procedures:
                 locks.enter_context(lock)
             start = time.time()
             for process in list(self.site.catalog_commands):
+                self.site.catalog_commands.discard(process)
                 process.kill()
                 process.wait()
             for service in services:

@@ -245,10 +245,11 @@ class Site:
             self.recorder.add_event("timeout", start, subject=arguments)
             process.kill()
             output, error = process.communicate()
+        is_stopped = not node and process not in self.catalog_commands
         self.catalog_commands.discard(process)
         objects = [value for value in map(json.loads, output.split("\n")[:-1]) if list(value) != ["error"]]
         return {"start": start, "node": node, "arguments": arguments, "exit_code": process.returncode,
-                "objects": objects, "error": error[-20_000:]}
+                "is_stopped": is_stopped, "objects": objects, "error": error[-20_000:]}
 
     def record_command(self, kind: str, *arguments: Any, node: str | None = None, **fields: Any) -> Event:
         return self.recorder.add_event(kind, **self.run_command(*arguments, node=node), **fields)
