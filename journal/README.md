@@ -105,6 +105,7 @@ Before [One ledger](one-ledger.md), the ledger consisted of files in the stores.
 - [Store faults that affect only some files](store-faults.md)
 - [Slow stores: queues on the ground, and a window for large writes](slow-stores.md)
 - [Choosing and leaving a store](store-choice.md)
+- [Thirty-two ground nodes on one catalog](shared-store-checks.md)
 - [The speed of the delivery stores](store-speed.md)
 - [Disk I/O of the delivery store](storage-io.md)
 - [Small files into a directory store](small-files.md)

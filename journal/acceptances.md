@@ -142,5 +142,5 @@ A review ran 5,000 further seeds, of which four failed:
 3. The estimate knows neither the contact plan nor the other tenants' backlogs. A satellite out of contact gets none, although the plan has its next pass.
 4. A relay can understate a batch's age, so a delayed list looks current. A challenge in each confirmation would bound that, if the confirmations were signed.
 5. `declare-lost` and the end of an inventory change all rows of one satellite in one transaction.
-6. Ended rows are never removed, like the ledger's. The page's button for `declare-lost` needs a stale satellite, so a revoked one or missing files need the command.
+6. Ended rows [are never removed](shared-store-checks.md#smaller-findings), like the ledger's. The page's button for `declare-lost` needs a stale satellite, so a revoked one or missing files need the command.
 7. While a publication is unresolved, `fleet transfers` has the file only from telemetry. `releases list` shows a missing release like any other.

@@ -53,7 +53,6 @@ Its last file came from a host that lost 61% of its CPU time to the hypervisor.
 
 ## What remains
 
-1. Each node checks each store every 2 s, with six requests and a transaction. At 32 nodes and 32 stores that is 2,900 requests a second, ten times the useful ones, and a quarter of the database's host.
-   The check bounds how long a restore stays unnoticed, so nodes should share it rather than do it less often.
-2. The catalog's one write lock is the next limit. A segment's record decides nothing, so it needs neither the lock nor a sync.
-3. A bypass by one station still splits streams if the next node cannot pass them on within 0.5 s. That node could tell the source at once.
+[A later entry](shared-store-checks.md) shares the checks of the stores, which were 2,900 requests a second, and takes the segments out of the write lock.
+
+A bypass by one station still splits streams if the next node cannot pass them on within 0.5 s. That node could tell the source at once.

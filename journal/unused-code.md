@@ -38,4 +38,4 @@ The sizes are estimates, except those of directories.
 | `deferred_store_indices` and its reader | 10 | Ground nodes of 0.3.0 send it |
 
 One unread member, `may_have_duplicates`, marked a lost behavior: a541ae8 aborted the further multipart uploads that a repeated CreateMultipartUpload can create. `S3BlobStore::start_upload` does not.
-Such an upload has no parts. Whether a later cleanup always aborts it was not checked.
+Such an upload has no parts. [Later cleanups abort it](shared-store-checks.md#smaller-findings).

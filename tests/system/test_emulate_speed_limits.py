@@ -42,3 +42,15 @@ def test_stores_that_cannot_have_the_limits_are_refused(tmp_path, location, caus
     scenario = write_scenario(tmp_path, TRANSFERS)
     (scenario / "stores.csv").write_text("store,rate_mbps\neast,1\nwest,1")
     assert cause in run_emulation(scenario, tmp_path / "run", "--store", location, exit_code=2, cwd=tmp_path)
+
+
+def test_slow_store_that_new_files_avoid_is_a_fault(tmp_path):
+    transfers = "".join(f"{index / 4},sat-1,imaging,10000\n" for index in range(220))
+    scenario, output = write_scenario(tmp_path, transfers, settings="duration_s = 58"), tmp_path / "run"
+    (scenario / "stores.csv").write_text("store\neast\nwest")
+    (scenario / "faults.csv").write_text(FAULT_HEADER + "3,west,slow,99,,500")
+    run_emulation(scenario, output)
+    logs = "".join(path.read_text() for path in output.rglob("*.log"))
+    faults = [line for line in logs.splitlines() if "fault_raised" in line and "slow store" in line]
+    assert any("west: a write takes" in line and "so new files avoid it" in line for line in faults), logs[-4000:]
+    assert not any("slow store 0" in line for line in faults)
