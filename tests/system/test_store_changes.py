@@ -115,6 +115,16 @@ def test_store_retires_only_once_it_is_empty_and_a_rebuild_does_not_need_it(flee
     assert len(list_released_ids(added)) == 8 and len(list_file_ids(fleet, added)) == 10
 
 
+def test_store_does_not_retire_with_files_behind_a_symbolic_link(fleet):
+    (fleet.store_directory / ".linked").mkdir(parents=True)
+    (fleet.store_directory / TENANT).symlink_to(".linked")
+    ground = start_chain(fleet, "first")
+    add_directory(fleet, ground, "added")
+    assert f"holds 1 files of {TENANT}" in run_store_command(ground, "retire", "0", exit_code=4).stderr
+    shutil.rmtree(fleet.store_directory / TENANT / "first")
+    assert run_store_command(ground, "retire", "0").stdout == "Store 0 is retired\n"
+
+
 def test_rebuild_finds_an_added_store(fleet):
     ground = start_chain(fleet, "first")
     added = add_directory(fleet, ground, "added")

@@ -338,8 +338,9 @@ class DirectoryBlobStore final : public BlobStore {
 
   Result<std::vector<std::string>> list_releases(const std::string& tenant) override {
     ASSIGN_OR_RETURN(const PathKind kind, file_system_.get_path_kind(get_tenant_path({tenant})));
-    return kind == PathKind::Directory ? file_system_.list_directory(get_tenant_path({tenant}))
-                                       : std::vector<std::string>();
+    // It can be a symbolic link, which publications follow.
+    return kind == PathKind::Absent ? std::vector<std::string>()
+                                    : file_system_.list_directory(get_tenant_path({tenant}));
   }
 
   Result<std::vector<std::string>> list_tenants() override { return file_system_.list_directory(root_); }
