@@ -125,6 +125,17 @@ def test_store_does_not_retire_with_files_behind_a_symbolic_link(fleet):
     assert run_store_command(ground, "retire", "0").stdout == "Store 0 is retired\n"
 
 
+def test_store_does_not_retire_with_files_of_a_tenant_that_the_catalog_omits(fleet):
+    ground = start_chain(fleet, "first")
+    ground.stop()
+    for path in fleet.store_directory.glob(".crossflow/journal/*/*"):
+        if b"first" in path.read_bytes():
+            path.write_text("damage")
+    assert f"omits {TENANT}/first" in rebuild_catalog(fleet)
+    add_directory(fleet, ground, "added")
+    assert f"holds 1 files of {TENANT}" in run_store_command(ground, "retire", "0", exit_code=4).stderr
+
+
 def test_rebuild_finds_an_added_store(fleet):
     ground = start_chain(fleet, "first")
     added = add_directory(fleet, ground, "added")

@@ -32,7 +32,7 @@ Result<Retirement> count_remaining_files(Database& database, BlobStore& store, c
   ASSIGN_OR_RETURN(
       const StatementResults results,
       database.run_read(
-          {{"SELECT tenant FROM tenants"},
+          {{"SELECT tenant FROM tenants UNION SELECT tenant FROM unlisted_files"},
            {"SELECT COUNT(*) FROM uploads WHERE store_id = $1 AND staging_hash IS NOT NULL", {row.identity.index}},
            // The copy of a proposal that has failed stays behind.
            {"SELECT tenant, COUNT(*), COUNT((SELECT 1 FROM files WHERE files.tenant = copies.tenant AND files.file_id ="
