@@ -21,6 +21,8 @@ constexpr int kTimeoutsDespiteProgress = 3;
 constexpr Duration kHeaderTimeout = 2s;
 /// A small file leaves a ground node without weight that has not confirmed it this long after the first query.
 constexpr Duration kSlowNodeTimeout = 300ms;
+/// A lost receipt of a small file is requested again this soon, even if large files have lengthened the repair timeout.
+constexpr Duration kExpressQueryInterval = 400ms;
 /// The shortest query intervals of an urgent file (journal/path-redundancy.md). Most express files need no query.
 constexpr Duration kUrgentQueryInterval = 50ms;
 constexpr Duration kUrgentExpressQueryInterval = 150ms;
@@ -324,7 +326,8 @@ Duration OutgoingStream::get_query_interval(TimePoint now) const {
                       kMaxQueryInterval);
   const Duration lateness = now - last_deadline_;
   const Duration half_timeout = context_.repair_timeout.get_timeout(tenant_, now) / 2;
-  return std::min(kMaxQueryInterval, lateness < 0s ? half_timeout - lateness : std::max(half_timeout, lateness / 4));
+  const Duration interval = is_express_ ? std::min(half_timeout, kExpressQueryInterval) : half_timeout;
+  return std::min(kMaxQueryInterval, lateness < 0s ? interval - lateness : std::max(interval, lateness / 4));
 }
 
 }  // namespace crossflow
