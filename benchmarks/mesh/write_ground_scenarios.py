@@ -7,7 +7,6 @@ The rest of a name says what is slow.
 `full_size` has 600 satellites, 40 stations, 30 tenants, 17 Gbit/s of arrivals, 2,000 files on board, and 32 ground
 nodes and stores. Its links are slow enough for a pair of virtual machines, so its bound exists on such hosts too.
 `full_size_26g` and `full_size_35g` have 1.5 and 2 times its link rates and arrivals, and 48 ground nodes and stores.
-Their arrivals end earlier by that factor, so that the bytes still fit the hosts' disks.
 `full_size_trial` is a miniature for five hosts.
 """
 
@@ -65,8 +64,8 @@ def write_full_size(directory: Path, seed: int) -> None:
     load_factor = LOAD_FACTORS.get(directory.name, 1.0)
     if directory.name in LOAD_FACTORS:
         steady = PROFILES["steady"]
-        arrival_gbps, duration_s = load_factor * steady.arrival_gbps, round(100 / load_factor)
-        write_scenario(directory, replace(steady, arrival_gbps=arrival_gbps, duration_s=duration_s, drain_s=110), seed)
+        arrival_gbps = load_factor * steady.arrival_gbps
+        write_scenario(directory, replace(steady, arrival_gbps=arrival_gbps, duration_s=100, drain_s=110), seed)
         add_backlog(directory)
         ground_node_count = 32 if load_factor == 1 else 48
         write_ground_segment(directory, ground_node_count, ground_node_count)
