@@ -1,6 +1,7 @@
 // What nodes remember about the fleet's delivery stores, outside those stores (docs/durability.md).
 #pragma once
 
+#include <boost/container/flat_map.hpp>
 #include <compare>
 #include <cstdint>
 #include <map>
@@ -37,7 +38,8 @@ struct HistoryChain {
 };
 
 /// For each chain, the number of an entry that was durable. Entries are numbered from 1.
-using HistoryHeads = std::map<HistoryChain, std::uint64_t>;
+/// Contiguous, because a ground node copies and compares all heads for each neighbor.
+using HistoryHeads = boost::container::flat_map<HistoryChain, std::uint64_t>;
 using KnownStores = std::map<StoreIdentity, HistoryHeads>;
 
 /// Returns whether two different stores would both hold some file ID.

@@ -108,7 +108,7 @@ void OperationsRouter::forward_to_ground(const fleet::Message& message, std::opt
                                          TimePoint now) {
   if (identity_.role == Role::Ground && arrival_port) {
     // Only the ground nodes that the arrival port's station does not serve lack the message.
-    std::set<NodeId> served_ids = get_ground_ids(*arrival_port);
+    NodeIdSet served_ids = get_ground_ids(*arrival_port);
     for (const auto& [port, ids] : station_ground_ids_) {
       if (!std::ranges::includes(served_ids, ids) && transport_.send_fleet_message(port, encode_protobuf(message), now))
         served_ids.insert(ids.begin(), ids.end());
@@ -179,7 +179,7 @@ void OperationsRouter::route_envelope(Envelope envelope, TimePoint now) {
       message.receiver_ids = get_ground_ids(port);
     deliver_message(message, now);
     // A message is relayed only once.
-    const std::set<NodeId> served_ids = get_served_ids(port);
+    const NodeIdSet served_ids = get_served_ids(port);
     const auto is_served = [&](const auto& station) { return std::ranges::includes(served_ids, station.second); };
     if (!envelope.served_ground_ids.empty() || std::ranges::all_of(station_ground_ids_, is_served)) return;
     if (envelope.addressing == Addressing::Periodic) return enqueue_snapshot(std::move(envelope));
@@ -265,18 +265,19 @@ void OperationsRouter::announce_ground_peers(TimePoint now) {
   });
 }
 
-std::set<NodeId> OperationsRouter::get_ground_ids(PortIndex port) const {
-  std::set<NodeId> ids = station_ground_ids_.contains(port) ? station_ground_ids_.at(port) : std::set<NodeId>();
+NodeIdSet OperationsRouter::get_ground_ids(PortIndex port) const {
+  NodeIdSet ids = station_ground_ids_.contains(port) ? station_ground_ids_.at(port) : NodeIdSet();
   ids.insert(identity_.id);
   return ids;
 }
 
-std::set<NodeId> OperationsRouter::get_served_ids(PortIndex arrival_port) const {
-  const std::set<NodeId> receiver_ids = get_ground_ids(arrival_port);
+NodeIdSet OperationsRouter::get_served_ids(PortIndex arrival_port) const {
+  const NodeIdSet receiver_ids = get_ground_ids(arrival_port);
   const auto is_preferred_relay = [&](NodeId id) { return id < identity_.id && receiver_ids.contains(id); };
-  std::set<NodeId> served_ids = receiver_ids;
+  NodeIdSet served_ids = receiver_ids;
   for (const auto& [port, ids] : station_ground_ids_) {
-    if (std::ranges::any_of(ids, is_preferred_relay)) served_ids.insert(ids.begin(), ids.end());
+    if (!std::ranges::includes(served_ids, ids) && std::ranges::any_of(ids, is_preferred_relay))
+      served_ids.insert(ids.begin(), ids.end());
   }
   // A ground node that is linked with this one is linked with its other peers too.
   if (std::ranges::any_of(ground_peer_ids_, [&](const auto& entry) { return is_preferred_relay(entry.second); })) {

@@ -1,6 +1,7 @@
 // Carries announcements, telemetry and commands between the ground nodes and every other node (docs/operations.md).
 #pragma once
 
+#include <boost/container/flat_set.hpp>
 #include <deque>
 #include <map>
 #include <set>
@@ -10,6 +11,9 @@
 #include "fleet/channel/fleet_transport.hpp"
 
 namespace crossflow {
+
+/// Contiguous, because a ground node compares the set of each station for each message.
+using NodeIdSet = boost::container::flat_set<NodeId>;
 
 namespace fleet {
 class Message;
@@ -49,7 +53,7 @@ struct OperationsMessage {
   TimePoint creation_time;
   Duration receive_delay{};  ///< How long the message has waited in this node's socket.
   /// On a ground node: all that the message's station has sent it to. Empty for a copy that a ground node has relayed.
-  std::set<NodeId> receiver_ids;
+  NodeIdSet receiver_ids;
 };
 
 /// Receives every message for its node, and ignores the topics of other endpoints.
@@ -118,7 +122,7 @@ class OperationsRouter {
     Addressing addressing = Addressing::Periodic;
     OperationsMessage message;  // With ToAll, route.instance identifies the flood.
     std::optional<PortIndex> arrival_port;
-    std::set<NodeId> served_ground_ids;
+    NodeIdSet served_ground_ids;
   };
   using SnapshotKey = std::pair<std::string, OperationsTopic>;
   struct Snapshot {
@@ -140,10 +144,10 @@ class OperationsRouter {
   std::size_t send_envelope(const Envelope& envelope, std::span<const PortIndex> ports, TimePoint now);
   void announce_ground_peers(TimePoint now);
   /// For a ground node: returns the ground nodes of the station at `port`.
-  [[nodiscard]] std::set<NodeId> get_ground_ids(PortIndex port) const;
+  [[nodiscard]] NodeIdSet get_ground_ids(PortIndex port) const;
   /// For a ground node: returns those that need no copy of a message from `arrival_port`. Of the ground nodes that
   /// receive it and share another station, the one with the lowest ID relays it through that station.
-  [[nodiscard]] std::set<NodeId> get_served_ids(PortIndex arrival_port) const;
+  [[nodiscard]] NodeIdSet get_served_ids(PortIndex arrival_port) const;
   /// For a ground node: passes `envelope` to the ground nodes that the station at `served_port` lacks. Returns the
   /// lowest capacity of the links that it has used.
   std::optional<Rate> relay_envelope(Envelope envelope, PortIndex served_port, TimePoint now);
@@ -164,7 +168,7 @@ class OperationsRouter {
   Duration receive_delay_{};
   std::map<PortIndex, NodeId> ground_peer_ids_;
   std::set<PortIndex> announcement_ports_;                    // Their ground nodes lack the current ground_peer_ids_.
-  std::map<PortIndex, std::set<NodeId>> station_ground_ids_;  // Of a ground node, for the stations that have others.
+  std::map<PortIndex, NodeIdSet> station_ground_ids_;  // Of a ground node, for the stations that have others.
 
   // Self-clocked fair queueing gives each node and topic the same number of bytes.
   std::map<SnapshotKey, Snapshot> snapshots_;

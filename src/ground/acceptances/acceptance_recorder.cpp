@@ -49,7 +49,7 @@ void AcceptanceRecorder::handle_message(const OperationsMessage& message, TimePo
   if (message.topic != OperationsTopic::Acceptances || !signed_batch.ParseFromString(message.payload) ||
       !batch.ParseFromString(signed_batch.batch()) || batch.number() == 0 || batch.number() > INT64_MAX)
     return;
-  const std::set<NodeId>& ids = message.receiver_ids;
+  const NodeIdSet& ids = message.receiver_ids;
   if (ids.empty() ||
       *std::next(ids.begin(), batch.recorder_index() % std::ssize(ids)) != credentials_.get_identity().id)
     return;

@@ -342,7 +342,8 @@ Result<KnownStores> Recovery::find_unknown_heads(const CatalogState& state, cons
       for (const SqlRow& row : result.rows) last_entries[parse_session_name(row)] = row[3].get_unsigned();
     }
     for (auto& [identity, store_heads] : heads) {
-      std::erase_if(store_heads, [&](const auto& head) { return head.second <= last_entries[head.first]; });
+      const auto is_recorded = [&](const auto& head) { return head.second <= last_entries[head.first]; };
+      store_heads.erase(std::remove_if(store_heads.begin(), store_heads.end(), is_recorded), store_heads.end());
       for (const auto& [session, number] : store_heads) {
         statements.push_back({"SELECT node_id, session_id, nonce, last_batch_entry FROM sessions WHERE session_id = $1",
                               {get_session_id(session)}});
