@@ -3,6 +3,7 @@
 #pragma once
 
 #include "base/core/executor.hpp"
+#include "base/core/port_map.hpp"
 #include "base/naming/known_stores.hpp"
 #include "fleet/channel/fleet_transport.hpp"
 #include "fleet/documents/fleet_status.hpp"
@@ -70,7 +71,7 @@ class StoreCheckpointReplica {
   KnownStores stores_;
   std::uint64_t version_ = 1;
   std::uint64_t session_start_version_ = 0;
-  std::map<PortIndex, Neighbor> neighbors_;  // The ports that have a session.
+  PortMap<Neighbor> neighbors_;  // The ports that have a session.
   RateLimit save_limit_;
   std::uint64_t saved_version_ = 1;
   bool is_saving_ = false;

@@ -5,6 +5,7 @@
 #include <map>
 
 #include "base/core/executor.hpp"
+#include "base/core/port_map.hpp"
 #include "base/core/random.hpp"
 #include "base/crypto/stream_keys.hpp"
 #include "fleet/channel/fleet_transport.hpp"
@@ -79,7 +80,7 @@ class StreamKeyReplica {
   NodeId signer_id_ = 0;
   std::string document_;  // An encoded SignedDocument.
   StreamPrivateKey ephemeral_key_{};
-  std::map<PortIndex, Neighbor> neighbors_;
+  PortMap<Neighbor> neighbors_;
   OptionalTime save_time_;  // Set while the file is out of date.
   bool is_saving_ = false;
 };

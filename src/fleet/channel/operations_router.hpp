@@ -7,6 +7,7 @@
 #include <set>
 #include <vector>
 
+#include "base/core/port_map.hpp"
 #include "base/core/random.hpp"
 #include "fleet/channel/fleet_transport.hpp"
 
@@ -166,9 +167,9 @@ class OperationsRouter {
   std::deque<std::uint32_t> recent_floods_;
   bool is_route_due_ = true;
   Duration receive_delay_{};
-  std::map<PortIndex, NodeId> ground_peer_ids_;
-  std::set<PortIndex> announcement_ports_;                    // Their ground nodes lack the current ground_peer_ids_.
-  std::map<PortIndex, NodeIdSet> station_ground_ids_;  // Of a ground node, for the stations that have others.
+  PortMap<NodeId> ground_peer_ids_;
+  std::set<PortIndex> announcement_ports_;  // Their ground nodes lack the current ground_peer_ids_.
+  PortMap<NodeIdSet> station_ground_ids_;   // Of a ground node, for the stations that have others.
 
   // Self-clocked fair queueing gives each node and topic the same number of bytes.
   std::map<SnapshotKey, Snapshot> snapshots_;

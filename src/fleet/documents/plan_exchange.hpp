@@ -3,6 +3,7 @@
 
 #include <map>
 
+#include "base/core/port_map.hpp"
 #include "base/core/random.hpp"
 #include "base/core/serial_executor.hpp"
 #include "fleet/channel/fleet_transport.hpp"
@@ -78,7 +79,7 @@ class PlanExchange {
   FleetErrors& errors_;
   Random random_;
   PlanInventory inventory_;
-  std::map<PortIndex, Neighbor> neighbors_;  // The ports that have a session.
+  PortMap<Neighbor> neighbors_;  // The ports that have a session.
   std::size_t unstored_chunk_count_ = 0;
   bool is_scanning_ = false;
   bool is_activating_ = false;

@@ -3,6 +3,7 @@
 
 #include <set>
 
+#include "base/core/port_map.hpp"
 #include "fleet/channel/fleet_transport.hpp"
 #include "fleet/documents/policy_replica.hpp"
 
@@ -39,7 +40,7 @@ class PolicyExchange {
 
   PolicyReplica& replica_;
   FleetTransport& transport_;
-  std::map<PortIndex, Neighbor> neighbors_;  // The ports that have a session.
+  PortMap<Neighbor> neighbors_;  // The ports that have a session.
 };
 
 }  // namespace crossflow

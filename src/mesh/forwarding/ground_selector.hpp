@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "base/core/backoff.hpp"
+#include "base/core/port_map.hpp"
 #include "base/wire/ground_message.hpp"
 
 namespace crossflow {
@@ -62,7 +63,7 @@ class GroundSelector {
     PathState path_state = PathState::Working;
   };
 
-  std::map<PortIndex, Candidate> nodes_;
+  PortMap<Candidate> nodes_;
 };
 
 }  // namespace crossflow

@@ -80,8 +80,10 @@ void GroundPeers::remove_port(PortIndex port) {
   sent_reports_.erase(port);
   directory_.remove_port(port);
   selector_.remove_port(port);
-  auto entry = peers_.extract(port);
-  while (entry && !entry.mapped().queue.empty()) orphaned_batches_.push_back(entry.mapped().queue.pop());
+  if (const auto entry = peers_.find(port); entry != peers_.end()) {
+    while (!entry->second.queue.empty()) orphaned_batches_.push_back(entry->second.queue.pop());
+    peers_.erase(entry);
+  }
   stations_.erase(port);
   update_demotions();
 }

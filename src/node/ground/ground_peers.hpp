@@ -7,6 +7,7 @@
 #include <set>
 #include <vector>
 
+#include "base/core/port_map.hpp"
 #include "mesh/forwarding/ground_selector.hpp"
 #include "mesh/forwarding/relay_queue.hpp"
 #include "node/common/return_tunnel.hpp"
@@ -80,7 +81,7 @@ class GroundPeers {
   PortSet& ports_;
   GroundDirectory directory_;
   GroundSelector selector_;
-  std::map<PortIndex, Peer> peers_;
+  PortMap<Peer> peers_;
   std::map<PortIndex, Observations> stations_;
   std::map<NodeId, std::size_t> station_bypass_counts_;  ///< Has no zero.
   std::set<NodeId> demoted_nodes_;

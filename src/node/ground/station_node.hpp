@@ -1,6 +1,7 @@
 // A ground station: passes data and requests from its antennas to the ground nodes. It has no durable state.
 #pragma once
 
+#include "base/core/port_map.hpp"
 #include "mesh/forwarding/station_forwarder.hpp"
 #include "node/common/mesh_node.hpp"
 #include "node/ground/backhaul_meter.hpp"
@@ -62,7 +63,7 @@ class StationNode final : public MeshNode {
   void send_weights(const ReturnRoute& route, TimePoint now);
 
   GroundSelector selector_;
-  std::map<PortIndex, Backhaul> backhauls_;
+  PortMap<Backhaul> backhauls_;
   std::map<NodeId, BypassTimer> bypass_timers_;  ///< They outlast a session, which a slow node often loses.
   StationForwarder forwarder_;
   StationReporter reporter_;
