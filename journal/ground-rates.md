@@ -55,12 +55,28 @@ The ratio was 0.38, and is now 0.37 to 0.78, so the noise exceeds the gain, and 
 
 A later run put all rows into one session, whose archive read them at once, until the kernel killed the node at 82 GB. Real sessions end at 50,000 proposals, so that was the benchmark's fault.
 
+## The repetition on 2e875362
+
+Idle, with one run of 20 s each. The two cases that had failed pass, without a change for them, which fits the overloaded host as their cause.
+
+| 1,000 mixed files a second | p50; p99, s | Ground CPU, s |
+| --- | --- | --- |
+| Syncs of 25 ms, with `syncfs` allowed; ruled out | 0.61; 1.05. 0.64; 1.06 | 45; 49 |
+| Ruled out, with 64 threads for the syncs instead of 32 (not kept) | 0.58; 1.06 | 55 |
+| MinIO at 30 ms; also with the catalog's syncs at 25 ms | 0.12; 0.56. 0.29; 0.81 | 29; 28 |
+
+Delivery from S3 to a bucket moved 1,259 files a second, with eight requests each.
+
+`small_files` gave 3,371 and 1,624 a second on the disk, 2,377 and 1,762 with 128 connections and 64 threads, in alternation, and 5,632 on tmpfs. The ground took 39 to 78 CPU s on the disk, and 15 on tmpfs.
+Those are the costs without `syncfs` above. The runs followed a build without a `sync`, and such machines keep dirty pages for ten minutes, so the limit of 256 MiB probably ruled `syncfs` out, also in the table's first run.
+They do not replace the figure of 4,558, but show what other programs' dirty pages can cost.
+
 ## What remains
 
 1. **Small files on a disk.** Measure ext4 with a journal and XFS on an idle machine first. Then try several staging directories for each tenant, which removes one of the two locks, and 128 connections.
    A request for several files would free the intake from the number of connections, and from 0.3 ms of the client's and 0.4 ms of the satellite's CPU time for each.
 2. **Separate syncs.** Each batch starts 32 threads three times. A pool, or `sync_file_range` before the syncs, should help where `syncfs` is unusable: on NFS and Btrfs, or beside 256 MiB of dirty pages.
-   Repeat the two failed cases above on a quiet host.
+   Dirty pages that do not grow could allow `syncfs` too, since its first call would remove them. Run `sync` before each measurement.
 3. **A large catalog.** A checkpoint writes one random page for each file while it blocks all transactions. A page reads its rows one after another. PostgreSQL was not measured at this size.
 4. **Deliveries.** A removal accepts a current backup of a store.
    A kill between the start of an upload and its record leaves an empty upload. The backlog has no route.
