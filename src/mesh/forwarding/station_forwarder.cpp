@@ -43,7 +43,10 @@ void StationForwarder::add_port() {
 
 void StationForwarder::enqueue_batch(RelayedBatch entry) {
   // The queues are in deadline order, and bulk data is usually overdue here. No later node needs the true deadline.
-  if (entry.batch.header.is_express) entry.batch.header.deadline = entry.arrival_time - kExpressAdvance;
+  // The last batches of a file share a future deadline, whose jitter would shuffle them and complete no segment.
+  TimePoint& deadline = entry.batch.header.deadline;
+  deadline =
+      entry.batch.header.is_express ? entry.arrival_time - kExpressAdvance : std::min(deadline, entry.arrival_time);
   const std::optional<PortIndex> port = selector_.select_port(entry.batch.header.destination);
   (port ? queues_[*port] : queues_.back()).push(std::move(entry));
 }

@@ -188,6 +188,16 @@ TEST_F(ForwarderTest, StationSendsExpressDataBeforeOverdueBulkData) {
   EXPECT_EQ(sent_headers.at(0).block.stream_id, 2);
 }
 
+TEST_F(ForwarderTest, StationKeepsTheOrderOfDataThatIsNotOverdue) {
+  GroundSelector selector;
+  selector.add_ground_node(0, 641);
+  StationForwarder station(links.size(), kSymbolBytes, 1ms, *this, selector);
+  station.enqueue_batch(make_relayed(1, 502ms));
+  station.enqueue_batch(make_relayed(2, 500ms));
+  station.poll(scale_capacity(1), now);
+  EXPECT_EQ(sent_headers.at(0).block.stream_id, 1);
+}
+
 TEST_F(ForwarderTest, AFlowWithoutAGrantUsesTheSpareRate) {
   add_flow();
   run_rounds(50, {.ports = {{1, {}, scale_capacity(0.3)}}});
