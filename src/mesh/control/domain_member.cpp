@@ -22,10 +22,12 @@ constexpr Duration kClockTolerance = 2s;
 void DomainMember::handle_announcement(const DomainEntry& entry, TimePoint now) {
   period_ = std::max(context_.settings.round_period, decode_milliseconds(entry.announcement.period_ms()));
   if (std::exchange(coordinator_, entry.announcement.coordinator()) != entry.announcement.coordinator()) {
-    // The delay and the round numbers of the previous coordinator do not apply to this one.
+    // The delay of the previous coordinator does not apply to this one, which may also number its rounds differently.
     allocation_delay_ = {};
     missed_round_mask_ = 0;
-    last_round_ = entry.announcement.round() - 1;
+    // After a long solution, the coordinator's next announcement precedes that solution, which must still apply.
+    if (entry.announcement.round() - 1 - last_round_ >= kMaxReorderedRounds)
+      last_round_ = entry.announcement.round() - 1;
     return request_report(now);
   }
   // A report has only one path, so it is slower than the announcement. It should arrive just before a round begins.

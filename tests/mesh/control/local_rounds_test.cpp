@@ -90,6 +90,17 @@ TEST_F(LocalRoundsTest, ThePlansPeriodFollowsAJumpOfTheSolversTimeWithinThreePla
   EXPECT_GT(mesh.get_node(5).round.plan_delay, 2 * mesh.solver_time);
 }
 
+// The members elect another coordinator meanwhile, and then return to the first one.
+TEST_F(LocalRoundsTest, TheFirstSlowSolutionAppliesAlthoughItsAnnouncementHasExpired) {
+  mesh.solver_time = 0ms;
+  mesh.run_for(60s);
+  mesh.solver_time = 700ms;
+  mesh.run_for(300ms);
+  const std::uint64_t applied_count = mesh.sum_counter(&ControlCounters::applied_plans);
+  mesh.run_for(750ms);
+  EXPECT_EQ(mesh.sum_counter(&ControlCounters::applied_plans) - applied_count, 6U);
+}
+
 // Each domain could start these arrivals anew under every plan, which therefore never saw a backlog.
 TEST_F(LocalRoundsTest, ASteadyArrivalInEveryDomainGetsOnlyItsShare) {
   for (const NodeId id : {2, 5}) add_empty_flow(id, /*tenant=*/2);
