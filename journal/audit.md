@@ -1,3 +1,70 @@
 # The audit of a whole deployment
 
-`tests/system/audit_deployment.py` records what clients send and receive while all parts of a deployment fail, and compares the record with [the promises](promises.md).
+## The problem
+
+The older audits ([promise-check.md](promise-check.md)) each fail one part: the satellites' disks, commands, deliveries, or one fault of the catalog at a time. None had a synchronous standby,
+changed the list of stores, or let a procedure of the manual overlap with another fault. This audit does, and compares what clients saw with [the promises](promises.md).
+
+```sh
+tests/system/audit_deployment.py --seed 1 --count 8 --jobs 4 --duration 120    # as root; about 6 minutes
+tests/system/audit_deployment.py --check DIRECTORY                             # checks a kept record again
+```
+
+Each run has its own network, mount and process namespaces. `--faults` selects kinds, and `--output /dev/shm` spares the disk; a run writes 1 to 3 GB. It is not in the test suite, because
+it needs root and its waits depend on the machine's load. `test_deployment_audit.py` is: it gives each of the checks doctored records.
+
+| Part | What runs |
+| --- | --- |
+| Nodes | 6 satellites that relay for each other, with 3% loss; 2 stations; 3 ground nodes |
+| Catalog | Odd seeds: PostgreSQL with a synchronous standby. Even seeds: the default SQLite file |
+| Stores | Two directories on their own volumes and a prefix in MinIO, at first |
+| Load | About 35 submissions a second from empty to 17 MB, by HTTP, `send`, watches, products and `fleet send`, with repetitions, rival contents, cancellations, evictions and commands |
+| Tenants | 45% delivered to a directory and removed; 25% with two copies; 22% taken straight from the stores; 8% delivered to a bucket, under a quota. Webhooks refuse 3% |
+| Readers | Events, status, a cursor, `releases serve`, `/v1/releases`, `/v1/progress`, `fleet transfers`, `fetch`, and at the end `verify` and `usage` |
+| Overlapping faults | Each process is killed, terminated, paused or slowed to 5%; stations and ground nodes lose their state; links are cut one way or both; volumes are unmounted, read-only or full; the database and the bucket are cut off from some nodes |
+| Procedures, one at a time beside those | A failover; two primaries that both commit; a restore or loss of the catalog; adding, retiring, restoring or destroying a store; the loss of a store with the catalog |
+
+The operator in the audit follows the manual and answers truthfully. At the end, 1,000 used file IDs are offered again with other contents.
+
+## What it found
+
+No run lost a file that the manual protects, released a wrong one, or released an ID twice while its record survived. Each fix has a regression test.
+
+| Finding | Cause | Fix |
+| --- | --- | --- |
+| After a restore of a backup that preceded a store's loss, no receipt ever came again | The restored catalog looked for that store's open sessions in the store that had got its archives | The recovery closes such sessions, after it has imported the archives |
+| After `store adopt --lost`, `store lost` gave no warning, although 34 releases were unknown | Only a restored store was compared with the fleet's heads | Each session that only the fleet remembers becomes a gap, which later rebuilds keep |
+| With a lost catalog, `/v1/releases/ID` answered 404, "not released" | The database's NotFound reached the client | It is 503 |
+| A restored catalog denied later releases for as long as it waited for an adoption | Only a later epoch in a store marked it as unrecovered, and two errors preceded that check | A node marks it at its first read |
+| `store show` and `/v1/stores` said that no file lacked a copy while the node had no count | 0 was the initial value | The count is null until it is known |
+| `complete_time` covered up to 2.4 s of files that the catalog lacked | It came from a message's age, which omits retransmissions | The satellite dates the batch |
+| The same, by up to 0.8 s | A client's response precedes the node's task, and the thread can stall between its tasks and its poll | The date is that of the previous step |
+| A loss of the catalog copied files again whose webhook had been failing, however old | The backup saved a published copy as waiting until its event succeeded | It saves the publication |
+| `store lost` listed a taken file of an intact store | The volume returned between two reads of an adoption, and got a new identity | The adoption fails, and can be repeated |
+| The retirement of a bucket never ended | It counted objects of interrupted releases, which no listing names | The last 200 objects of a tenant are compared with the catalog |
+| Three of about 14 runs never recovered from a slow MinIO | Each of 590 waiting threads opened up to 64 connections; two nodes had 11,700 | A store's threads share 256 further requests. The same seeds then passed |
+
+Two are [known issues](../docs/known-issues.md), which the checker excuses: stale answers of a restored catalog or a former primary (up to 5.5 s here), and a backup that has one copy for minutes after a store's outage.
+
+My wrong guesses: I first took `complete_time` for the time of arrival, and my first two tests, with a long delay and a paused ground node, passed on the old code. Only loss reproduced it. I then
+excused the remaining cases as an effect of suspending the satellite, until one appeared without a suspension.
+
+## What the checker excuses
+
+A check is only as strict as its exceptions, which are all in `facts.py` and `checks.py`:
+
+- A file with one copy may be lost if it was in a destroyed or restored store and `store lost` lists it. Its ID may be used again only after `store resolve --as lost`, or if the catalog went with that store.
+- A cursor may repeat after a rollback of the catalog. A delivery may repeat, or need `--abandon`, if the rollback came within 2 s. Each overlapping fault of a ground node, store, database or delivery extends that time.
+- Queries are not checked for staleness while two primaries run, nor between a restore and the first check of a node.
+
+## Runs
+
+RUNS
+
+## What remains
+
+1. **A store that is slower than its load for minutes.** With a quarter of a core, MinIO still had 2,500 requests in progress, one for each waiting thread. `store retire --lost` and `store adopt` then took 3 minutes or more, and one ground node
+   needed over 90 s to stop. The number of jobs for a bucket should follow its latency, as that of large writes does.
+2. **`store adopt` reads every store's whole journal,** and took 6 to 130 s here, for a few thousand releases. It also often exits with 4, "epoch N of the catalog has ended", when another node finishes its recovery. A repetition succeeds.
+3. Stale answers could end with a restore if each query compared `complete_history_id`. I left that, because a catalog that is copied for analysis would then answer nothing.
+4. The audit cuts no power, delays no packet, hangs no directory store, damages no byte and restores no bucket. [The list of promises](promises.md) names the rest.

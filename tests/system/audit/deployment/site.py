@@ -129,7 +129,7 @@ class Site:
             " numgen random mod 100 < 3"))
 
     def start_bucket(self) -> None:
-        self.bucket.start_process(GOMAXPROCS="2")
+        self.bucket.start_process(GOMAXPROCS="4")
 
     def add_nodes(self) -> None:
         tenants = [{"name": name} | ({"spool_quota_bytes": 1_500_000} if name == "ais" else {})
