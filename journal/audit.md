@@ -42,9 +42,9 @@ No run lost a file that the manual protects, released a wrong one, or released a
 | A loss of the catalog copied files again whose webhook had been failing, however old | The backup saved a published copy as waiting until its event succeeded | It saves the publication |
 | `store lost` listed a taken file of an intact store | The volume returned between two reads of an adoption, and got a new identity | The adoption fails, and can be repeated |
 | The retirement of a bucket never ended | It counted objects of interrupted releases, which no listing names | The last 200 objects of a tenant are compared with the catalog |
-| Three of about 14 runs never recovered from a slow MinIO | Each of 590 waiting threads opened up to 64 connections; two nodes had 11,700 | A store's threads share 256 further requests. The same seeds then passed |
+| Three runs never recovered from a slow MinIO | Each of 590 waiting threads opened up to 64 connections; two nodes had 11,700 | A store's threads share 256 further requests. The same seeds then passed |
 
-Two are [known issues](../docs/known-issues.md), which the checker excuses: stale answers of a restored catalog or a former primary (up to 5.5 s here), and a backup that has one copy for minutes after a store's outage.
+Two are [known issues](../docs/known-issues.md), which the checker excuses: stale answers and repeated deliveries from a restored catalog or a former primary that no node has checked yet (5.5 s in one run), and a backup that has one copy for minutes after a store's outage.
 
 My wrong guesses: I first took `complete_time` for the time of arrival, and my first two tests, with a long delay and a paused ground node, passed on the old code. Only loss reproduced it. I then
 excused the remaining cases as an effect of suspending the satellite, until one appeared without a suspension.
@@ -55,16 +55,29 @@ A check is only as strict as its exceptions, which are all in `facts.py` and `ch
 
 - A file with one copy may be lost if it was in a destroyed or restored store and `store lost` lists it. Its ID may be used again only after `store resolve --as lost`, or if the catalog went with that store.
 - A cursor may repeat after a rollback of the catalog. A delivery may repeat, or need `--abandon`, if the rollback came within 2 s. Each overlapping fault of a ground node, store, database or delivery extends that time.
-- Queries are not checked for staleness while two primaries run, nor between a restore and the first check of a node.
+- Stale answers and repeated deliveries are not checked while two primaries run, nor between a restore and the first check of a node.
 
 ## Runs
 
-RUNS
+The machine was shared, with a load average of 100 to 250 on 32 cores. Each run had 80 to 120 s of faults. Only completed runs are counted.
+
+| Seeds | Code | Runs | Submissions | Faults | Result |
+| --- | --- | --- | --- | --- | --- |
+| 3 to 52 | Before and between the fixes | 43 | Over 150,000 | Over 2,700 | The findings above |
+| 201 to 211 | With the shared checks of buckets | 9 | 37,000 | 600 | Passed. Two more were stopped after timeouts: see item 1 below |
+| 401 to 416 | All fixes | 16 | 63,175 | 1,094 | 15 passed. In one, a delivery started before the nodes after a restore, and repeated a file |
+
+Seeds 401 to 416 recorded 301,271 events: 55,793 acknowledged transfers, 13,419 conflicts, 1,138 cancellations, 55,012 copies, 49,611 webhooks, 2,602 commands and 53,600 queries.
+Their faults were 321 kills, 156 terminations, 143 pauses, 141 slowdowns, 119 cuts, 44 lost states and 89 faults of volumes, with 4 failovers, 3 double primaries, 9 restores and 9 losses of the catalog,
+10 additions, 12 retirements, 14 restores and 9 losses of a store, and 11 losses of a store with the catalog.
+
+With `--faults fail_over` alone, a new file had its receipt 0.5 to 3.6 s after each of 11 promotions (polled every 0.5 s). Beside other faults it took up to 12 s.
 
 ## What remains
 
 1. **A store that is slower than its load for minutes.** With a quarter of a core, MinIO still had 2,500 requests in progress, one for each waiting thread. `store retire --lost` and `store adopt` then took 3 minutes or more, and one ground node
    needed over 90 s to stop. The number of jobs for a bucket should follow its latency, as that of large writes does.
 2. **`store adopt` reads every store's whole journal,** and took 6 to 130 s here, for a few thousand releases. It also often exits with 4, "epoch N of the catalog has ended", when another node finishes its recovery. A repetition succeeds.
-3. Stale answers could end with a restore if each query compared `complete_history_id`. I left that, because a catalog that is copied for analysis would then answer nothing.
+3. **A restored catalog is used until a node checks it.** Comparing `complete_history_id` with `get_history_id()` in `DeliveryScheduler::poll_catalog` is a small change, which I tried. But
+   `test_delivery_progress.py` expects deliveries on a restored catalog without a node, and a trigger changes SQLite's history too. Decide that first. Read-only SQLite connections have no history ID yet.
 4. The audit cuts no power, delays no packet, hangs no directory store, damages no byte and restores no bucket. [The list of promises](promises.md) names the rest.

@@ -3,13 +3,14 @@
 import shutil
 import signal
 import sqlite3
+import subprocess
 from contextlib import ExitStack, closing
 
 import pytest
 from catalog_access import (adopt_store, back_up_catalog, find_sqlite_path, read_documents, remove_catalog,
                             restore_catalog, run_sql)
 from fleet_operator import configure_commanded_fleet, start_commanded_fleet
-from local_fleet import TENANT, run_crossflow, wait_until
+from local_fleet import BINARY, TENANT, run_crossflow, wait_until
 from postgres_server import PostgresServer
 from test_bucket_restore import minio
 from test_command_persistence import get_weights, publish_change
@@ -122,6 +123,20 @@ def test_copy_whose_event_waits_is_not_repeated_after_the_loss_of_the_catalog(si
     assert site.run_releases(*arguments) == ["scene"]
     assert read_tree(site.inbox) == {}
     assert webhook.events[-1] == webhook.events[0] | {"status": 204}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a ground node notices the restore")
+def test_delivery_that_starts_before_the_ground_node_repeats_no_file_after_a_restore(site):
+    site.send_file("scene")
+    back_up_catalog(site.fleet)
+    assert site.run_releases("deliver", "--to", "inbox") == ["scene"]
+    (site.inbox / "scene").unlink()
+    site.ground.stop()
+    restore_catalog(site.fleet)
+    subprocess.run([BINARY, "releases", "deliver", "--to", "inbox", "--store", "store", "--tenant", TENANT],
+                   cwd=site.directory)
+    adopt_store(site.fleet)
+    assert read_tree(site.inbox) == {}
 
 
 def test_delivery_of_a_lost_release_does_not_count_for_the_next_one_with_its_id(site):
