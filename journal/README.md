@@ -149,6 +149,7 @@ Before [One ledger](one-ledger.md), the ledger consisted of files in the stores.
 ## The testbed
 
 - [How the simulator advances time](simulator.md)
+- [Processors in the simulator, and ten times the load](simulated-processors.md)
 - [The emulator and its checker](emulator.md)
 - [The inputs, scores and outputs in detail](testbed-details.md)
 - [The whole fleet on one machine](one-machine.md)

@@ -1,6 +1,6 @@
 """Writes scenarios with ten times the rates and file sizes, as OUTPUT/seedN/NAME (journal/simulated-processors.md).
 
-Satellites and stations have 4 cores. The ground has 20 nodes of 16 cores, and 32 stores of 16 Gbit/s.
+Satellites and stations have 4 cores. The ground has 20 nodes of 16 cores, and 48 stores of 16 Gbit/s.
 `tenfold_burst` adds 1,000 small files a second from 300 tenants to the steady 170 Gbit/s. `tenfold_outage` has the same
 burst, and starts in the last 20 s of a ground outage of three hours, whose files are on board unless a spool was full.
 """
@@ -16,7 +16,7 @@ from fleet_profiles import PROFILES, Profile, write_csv, write_scenario
 from write_scenarios import multiply_rates, multiply_size, replace_rows
 
 GROUND_NODE_COUNT = 20
-STORE_COUNT = 32
+STORE_COUNT = 48
 # The relay buffer and the source rate are such a node's defaults. The intake rate is that of one measured upload.
 SETTINGS = f"""backhaul_rate_mbps = 100_000
 relay_buffer_bytes = 468_750_000
