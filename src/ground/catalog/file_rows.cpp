@@ -5,6 +5,7 @@
 #include "base/core/field_parser.hpp"
 #include "base/crypto/sha256.hpp"
 #include "base/naming/product_metadata.hpp"
+#include "base/naming/watch_origin.hpp"
 
 namespace crossflow {
 namespace {
@@ -13,6 +14,15 @@ constexpr std::string_view kOutcomeNames[] = {"release", "cancel", "unresolved",
 
 /// The rows of `files` that may lack their row of `releases`.
 constexpr std::string_view kNewFiles = "files WHERE file_number > COALESCE((SELECT MAX(file_number) FROM releases), 0)";
+
+/// `files` selects rows of that table, which are appended to their tenants' logs in the order of the column `order`.
+std::string make_release_insertion(std::string_view files, std::string_view order) {
+  return fmt::format(
+      "INSERT INTO releases SELECT tenant,"
+      " COALESCE((SELECT MAX(sequence) FROM releases WHERE releases.tenant = files.tenant), 0)"
+      " + ROW_NUMBER() OVER (PARTITION BY tenant ORDER BY {}), file_number, release_time, size FROM {}",
+      order, files);
+}
 
 std::string encode_metadata(const std::map<std::string, std::string>& metadata) {
   boost::json::object json;
@@ -117,6 +127,7 @@ std::size_t FileInsertions::add_file(const LedgerRecord& record, FileOutcome out
                               .accept_time = cancellation.accept_time,
                               .release_time = cancellation.time};
   const ReleaseInfo& release = record.release ? *record.release : cancelled;
+  has_imported_marker_ |= !needs_claim && release.metadata.contains(kCoveredNameKey);
   const auto [certificate, is_new] = certificate_ids_.try_emplace(release.certificate);
   if (is_new) {
     std::memcpy(&certificate->second, compute_sha256(release.certificate).data(), sizeof(certificate->second));
@@ -152,13 +163,26 @@ std::size_t FileInsertions::add_file(const LedgerRecord& record, FileOutcome out
 void FileInsertions::add_releases() {
   static const std::string kTenantInsertion =
       fmt::format("INSERT INTO tenants SELECT tenant FROM {} ON CONFLICT DO NOTHING", kNewFiles);
-  static const std::string kReleaseInsertion = fmt::format(
-      "INSERT INTO releases SELECT tenant,"
-      " COALESCE((SELECT MAX(sequence) FROM releases WHERE releases.tenant = files.tenant), 0)"
-      " + ROW_NUMBER() OVER (PARTITION BY tenant ORDER BY file_number), file_number, release_time, size"
-      " FROM {} AND outcome = 'release'",
-      kNewFiles);
+  static const std::string kReleaseInsertion = make_release_insertion(
+      fmt::format(
+          "{} AND outcome = 'release'"
+          " AND NOT EXISTS (SELECT 1 FROM deferred_markers AS marker WHERE marker.file_number = files.file_number)",
+          kNewFiles),
+      "file_number");
+  static const std::string kMarkerDeferral = fmt::format(
+      "INSERT INTO deferred_markers SELECT file_number FROM {} AND outcome = 'release' AND metadata LIKE '%\"{}\":%'"
+      " AND (SELECT is_recovered = 0 FROM catalog_state) ON CONFLICT DO NOTHING",
+      kNewFiles, kCoveredNameKey);
+  if (has_imported_marker_) statements_.push_back({kMarkerDeferral});
   statements_.insert(statements_.end(), {{kTenantInsertion}, {kReleaseInsertion}});
+}
+
+Statements make_deferred_marker_listing() {
+  return {
+      {make_release_insertion("files WHERE file_number IN (SELECT file_number FROM deferred_markers)"
+                              " AND NOT EXISTS (SELECT 1 FROM releases WHERE releases.file_number = files.file_number)",
+                              "claim_number, file_number")},
+      {"DELETE FROM deferred_markers"}};
 }
 
 Statement make_product_cancellation(const FileKey& product, std::uint64_t session_id) {

@@ -77,14 +77,17 @@ class FileInsertions {
   /// The row is inserted unless the file ID has one, and with `needs_claim` only if its claim is not revoked. Returns
   /// the index of that statement.
   std::size_t add_file(const LedgerRecord& record, FileOutcome outcome, const FileOrigin& origin, bool needs_claim);
-  /// Must follow the last add_file().
+  /// Must follow the last add_file(). During a recovery, it leaves watches' markers to make_deferred_marker_listing().
   void add_releases();
 
  private:
   Statements& statements_;
   std::map<Bytes, std::int64_t> certificate_ids_;
+  bool has_imported_marker_ = false;
 };
 
+/// A recovery imports one session after the other, so it lists the markers last, after all files that they cover.
+Statements make_deferred_marker_listing();
 /// `product.file_id` is the ID of the product.
 Statement make_product_cancellation(const FileKey& product, std::uint64_t session_id);
 /// Returns the statement that lists the row of `key`, which has just changed from unresolved to a release.

@@ -6,6 +6,7 @@
 
 #include "ground/catalog/archives.hpp"
 #include "ground/catalog/copy_rows.hpp"
+#include "ground/catalog/file_rows.hpp"
 #include "ground/catalog/operations_backup.hpp"
 #include "ground/catalog/session_closer.hpp"
 #include "ground/database/schema.hpp"
@@ -400,15 +401,16 @@ Result<> Recovery::finish_epoch(const CatalogState& state, BatchResults results)
   RETURN_IF_ERROR(run_step(
       [&](std::size_t index) { return close_earlier_sessions(database_, *locations_[index].store, state, index); }));
   RETURN_IF_ERROR(import_orphaned_copies(database_, locations_, state, results));
+  Statements statements = make_deferred_marker_listing();
   if (!state.is_complete) {
+    RETURN_IF_ERROR(write_in_epoch(database_, state.epoch, statements));  // A delivery's row needs that of its release.
     RETURN_IF_ERROR(restore_operations(database_, locations_, state));
     RETURN_IF_ERROR(record_unlisted_files(database_, locations_, state));
   }
-  return write_in_epoch(
-      database_, state.epoch,
-      {{fmt::format(
-          "UPDATE catalog_state SET is_recovered = 1, complete_history_id = get_history_id(), loss_epoch = {}",
-          kLossEpochSql)}});
+  statements.push_back(
+      {fmt::format("UPDATE catalog_state SET is_recovered = 1, complete_history_id = get_history_id(), loss_epoch = {}",
+                   kLossEpochSql)});
+  return write_in_epoch(database_, state.epoch, std::move(statements));
 }
 
 BatchResults Recovery::check_stores(const CatalogState& state, const KnownStores& heads, bool has_timeout) {

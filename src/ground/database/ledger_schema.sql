@@ -169,6 +169,9 @@ CREATE TABLE IF NOT EXISTS releases (
 ) /* WITHOUT ROWID */;
 CREATE INDEX IF NOT EXISTS releases_by_time ON releases (tenant, release_time, size);
 
+-- The released markers of watches that a recovery has imported, and lists at its end.
+CREATE TABLE IF NOT EXISTS deferred_markers (file_number BIGINT PRIMARY KEY);
+
 -- A cursor is (epoch, sequence). It resumes after the minimum of its sequence and the last_sequence of later epochs.
 -- A tenant without a row for one of `epochs` had no release at its start.
 CREATE TABLE IF NOT EXISTS cursor_limits (
