@@ -246,6 +246,21 @@ def test_command_is_unconfirmed_until_a_store_has_it(fleet: LocalFleet, ground_n
     wait_until(lambda: operator.get_command(command_id)["is_confirmed"])
 
 
+def test_backup_of_the_previous_log_confirms_no_command_of_a_new_one(fleet: LocalFleet) -> None:
+    operator = start_commanded_fleet(fleet)
+    for _ in range(8):
+        operator.run_command("list-watched", "source")
+    operator.ground.stop()
+    run_sql(fleet, "DELETE FROM documents WHERE name LIKE 'commands/log.1/%'")
+    documents = fleet.store_directory / ".crossflow/backups/documents"
+    shutil.rmtree(documents)
+    documents.touch()  # Each backup fails.
+    operator.ground.start()
+    wait_until(lambda: operator.ground.send_request("GET", "/v1/fleet/command-targets").json["nodes"])
+    fleet.nodes["source"].stop()
+    assert not operator.run_json("list-watched", "source", "--no-wait", exit_code=4)["is_confirmed"]
+
+
 def test_command_does_not_wait_for_the_backup_of_open_files(fleet: LocalFleet) -> None:
     operator = start_commanded_fleet(fleet)
     operator.run_command("list-watched", "source")

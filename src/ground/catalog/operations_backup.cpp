@@ -498,7 +498,9 @@ Result<> OperationsBackup::save_documents() {
 
 bool OperationsBackup::has_command_entry(std::uint64_t index) {
   if (index <= saved_command_index_) return true;
-  const auto rows = database_->read_rows({"SELECT last_command_entry FROM backup_state"});
+  // After an operator has started a new log, the saved entry is one of the previous log until the next backup.
+  const auto rows = database_->read_rows(
+      {fmt::format("SELECT last_command_entry FROM backup_state WHERE last_command_entry <= {}", kLastCommandEntry)});
   const std::string name = rows && !rows->empty() ? rows->front()[0].get_text() : "";
   std::uint64_t saved_index = saved_command_index_;
   std::from_chars(name.data() + (name.rfind('/') + 1), name.data() + name.size(), saved_index);
