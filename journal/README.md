@@ -175,4 +175,5 @@ Before [One ledger](one-ledger.md), the ledger consisted of files in the stores.
 - [Independent promise check](promise-check.md)
 - [The promises, and what checks each](promises.md)
 - [The audit of a whole deployment](audit.md)
+- [Reading the newest code behind the promises](audit-reading.md)
 - [Review of the open gaps, the checkers and the newest code](final-review.md)
