@@ -108,8 +108,8 @@ The target of 6,000 is missed.
 
 ## What remains
 
-1. **A station's pacing.** `StationForwarder::poll()` sends at most 2 ms of its capacity in a step. With backhauls of 8 Gbit/s, stations that had credit and free cores sent 4.7, which fits steps of 3 ms. That cause was not confirmed.
-2. **A long queue at a station reorders a flow's last file.** The ground's incomplete streams then grew from 15 to 320 MB, and its store idled for 0.5 s. Deadlines are the likely cause.
+1. **A station's pacing.** `StationForwarder::poll()` sends at most 2 ms of its capacity in a step. With backhauls of 8 Gbit/s, stations that had credit and free cores sent 4.7, which fits steps of 3 ms. [Later runs](hard-traffic.md#eight-files-the-stations-pacing-is-not-the-limit) refuted that cause.
+2. **A long queue at a station reorders a flow's last file.** The ground's incomplete streams then grew from 15 to 320 MB, and its store idled for 0.5 s. Deadlines were the cause, which is [now fixed](hard-traffic.md#one-ground-machine).
 3. **A slow ground node's feedback** takes a fifth of its thread. An interval of 10 ms on a backhaul would halve that, and lengthen each repair. Measure the ground at full size first, which has not run with these changes.
 4. **The CRC** takes 0.26 s/GB without AVX-512. XXH3 or a 256-bit CRC kernel should take a third of that.
 5. **Small files.** Let one request carry several files, so that the intake's rate no longer follows its connections, and a file costs under the present 0.55 ms of the satellite's CPU time and 0.28 ms of the client's.
