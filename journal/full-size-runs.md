@@ -425,3 +425,5 @@ The runs take 1.11 to 1.15 times the limit. The tail has left the ground: in run
 What binds first when `full_size`'s link rates and arrivals double on the same 128 machines of 4 cores: the protocol, the catalog, the stores, the hosts' CPUs or their network?
 One machine cannot carry 35 Gbit/s over six hops. The last runs took 82 CPU s for each decoded GB, of which 33 were the virtual network's. That predicts 360 busy cores of 512 at 35 Gbit/s,
 and 156 on the ground, more than 32 ground hosts have. So the higher loads use 48 of the machines for the ground. Their arrivals end earlier, because 600 GB do not fit the disks.
+
+**The second cluster's questions.** Do shared store checks, unlocked segment records, earlier receipt queries and planning around slow sources meet the targets on new seeds? Which of 17, 26 and 35 Gbit/s keeps promise 4?
