@@ -158,6 +158,29 @@ def test_unreadable_restored_object_can_be_resolved_as_lost(fleet: LocalFleet, m
     wait_for_receipt(fleet, "scene")
 
 
+def test_unreadable_restored_object_can_be_resolved_during_its_first_download(
+        fleet: LocalFleet, minio: MinioServer, store_proxy: ThreadingHTTPServer) -> None:
+    key, started, resumed = restore_damaged_object(fleet, minio), threading.Event(), threading.Event()
+
+    def refuse_download(request: ProxyHandler) -> tuple[int, str] | None:
+        if request.command != "GET" or not request.path.endswith(key):
+            return None
+        if not started.is_set():
+            started.set()
+            resumed.wait()
+        return 403, "InvalidObjectState"
+
+    store_proxy.select_error = refuse_download
+    try:
+        fleet.start_nodes()
+        send_file(fleet, "scene")
+        wait_until(started.is_set)
+        resolve_file(fleet, "scene", "lost")
+    finally:
+        resumed.set()
+    wait_for_receipt(fleet, "scene")
+
+
 def test_ground_node_stops_during_the_hash_of_a_restored_object(fleet: LocalFleet, minio: MinioServer,
                                                                 store_proxy: ThreadingHTTPServer) -> None:
     key, started, resumed = restore_damaged_object(fleet, minio), threading.Event(), threading.Event()

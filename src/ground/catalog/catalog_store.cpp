@@ -311,19 +311,21 @@ Result<bool> CatalogStore::prove_release(const CatalogState& state, const FileRo
   return results ? Result<bool>(true) : make_error(ErrorCode::Unavailable, "{}", results.error().message);
 }
 
+Result<bool> CatalogStore::verify_release_hash(const LedgerRecord& record) {
+  const ReleaseInfo& release = record.release.value();
+  ASSIGN_OR_RETURN(const auto content, open_release(record));
+  ASSIGN_OR_RETURN(const std::uint64_t size, content->get_size());
+  if (size != release.size) return false;
+  return content_handler_.verify_range(*content, {.size = size, .sha256 = release.sha256});
+}
+
 Result<bool> CatalogStore::has_intact_release(const LedgerRecord& record) {
   std::unique_lock lock(mutex_);
   // A satellite repeats its query during a long hash.
   if (!hashed_files_.insert(record.key.file).second)
     return make_error(ErrorCode::Unavailable, "{} is being verified", get_location(record));
   lock.unlock();
-  const ReleaseInfo& release = record.release.value();
-  const Result<bool> is_intact =
-      open_release(record).and_then([&](const std::unique_ptr<File>& content) -> Result<bool> {
-        ASSIGN_OR_RETURN(const std::uint64_t size, content->get_size());
-        return size == release.size ? content_handler_.verify_range(*content, {.size = size, .sha256 = release.sha256})
-                                    : false;
-      });
+  const Result<bool> is_intact = verify_release_hash(record);
   lock.lock();
   hashed_files_.erase(record.key.file);
   unreadable_files_.erase(record.key.file);
@@ -515,8 +517,11 @@ Result<> CatalogStore::resolve_publication(const FileKey& key, std::optional<boo
     // In a restored store, a file that cannot be read never becomes unresolved, because the error may end.
     if (!rows.empty() && !is_missing && file.outcome == FileOutcome::Release &&
         !prove_release(*state, file, rows[0], /*may_write=*/false)) {
-      const std::lock_guard lock(mutex_);
+      std::unique_lock lock(mutex_);
       is_missing = unreadable_files_.erase(key) > 0;
+      const bool has_running_hash = hashed_files_.contains(key);
+      lock.unlock();
+      if (!is_missing && has_running_hash) is_missing = !verify_release_hash(file.record).value_or(false);
     }
     Statements statements{make_archive_invalidation(key),
                           {"UPDATE files SET outcome = $3, entry_number = 0 WHERE tenant = $1 AND file_id = $2"

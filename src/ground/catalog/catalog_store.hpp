@@ -116,6 +116,7 @@ class CatalogStore {
   /// Fails with Unavailable while the release in `row` has fewer copies than it should.
   Result<> check_copies(const FileRow& file, const SqlRow& row, bool is_proven);
   Result<bool> has_intact_release(const LedgerRecord& record);
+  Result<bool> verify_release_hash(const LedgerRecord& record);
   Result<FileRow> parse_row(const SqlRow& row) const;
   Result<> probe_store(std::size_t store_index, std::uint64_t byte_count);
   Result<std::size_t> collect_store(const CatalogState& state, std::size_t store_index, WallTime now);
