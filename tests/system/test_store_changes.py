@@ -279,6 +279,15 @@ def test_rebuild_from_a_damaged_journal_reports_the_file_that_it_omits(fleet):
     assert f"{TENANT}/scene" in warnings + run_store_command(fleet.nodes["ground"], "lost").stdout
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the damaged entry has the release's signature")
+def test_rebuild_from_a_damaged_journal_lists_the_file_that_the_store_holds(fleet):
+    start_chain(fleet, "scene").stop()
+    [entry] = fleet.store_directory.glob(".crossflow/journal/*/2")
+    entry.write_bytes(entry.read_bytes()[:-1])
+    rebuild_catalog(fleet)
+    assert list_file_ids(fleet, "store") == ["scene"]
+
+
 @needs_root
 def test_tenant_that_names_a_retired_store_gets_the_later_releases(fleet):
     ground = start_chain(fleet, "first")
