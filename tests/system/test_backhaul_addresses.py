@@ -119,12 +119,13 @@ def test_revoked_seed_gets_no_session_with_a_restarted_station(fleet):
     wait_for_peers(second, "station")
     time.sleep(OBSERVATION_S)
     station.stop()
-    session_count = len(station.read_log_events("link_up"))
+    session_count, seed_session_count = (len(node.read_log_events("link_up")) for node in (station, first))
     station.start()
     wait_for_peers(station, "second")
     time.sleep(OBSERVATION_S)
     assert len(station.read_log_events("link_up")) == session_count + 1
-    assert list_peers(first) == []
+    wait_for_peers(first)  # The earlier session stays usable for kMaxFadeAllowance (8 s) if it is the only path.
+    assert len(first.read_log_events("link_up")) == seed_session_count
 
 
 def add_remote_station(fleet, station_namespace, ground_namespace, is_dialed=True):

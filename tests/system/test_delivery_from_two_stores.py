@@ -6,6 +6,7 @@ import shutil
 import signal
 import subprocess
 import threading
+import time
 from datetime import datetime, timezone
 
 import pytest
@@ -45,6 +46,8 @@ def send_to_both_stores(site, prefix, *options):
         site.source.send_files("--wait", "--file-id", file_id, "--name", file_id, *options, "-", input=file_id)
         file_ids[not (site.directory / "store" / TENANT / file_id).exists()].append(file_id)
         assert sum(map(len, file_ids)) < 100
+        if sum(map(len, file_ids)) > 20:
+            time.sleep(1)  # After one slow write, new files avoid a store for StoreSelector::kLatencyLifetime (20 s).
     return set(file_ids[0]), set(file_ids[1])
 
 
