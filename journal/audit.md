@@ -6,7 +6,7 @@ The older audits ([promise-check.md](promise-check.md)) each fail one part: the 
 changed the list of stores, or let a procedure of the manual overlap with another fault. This audit does, and compares what clients saw with [the promises](promises.md).
 
 ```sh
-tests/system/audit_deployment.py --seed 1 --count 8 --jobs 4 --duration 120    # as root; about 6 minutes
+tests/system/audit_deployment.py --seed 1 --count 8 --jobs 4 --duration 120    # as root; about 6 minutes, and 3 more for each timeout
 tests/system/audit_deployment.py --check DIRECTORY                             # checks a kept record again
 ```
 
@@ -64,8 +64,12 @@ The machine was shared, with a load average of 100 to 250 on 32 cores. Each run 
 | Seeds | Code | Runs | Submissions | Faults | Result |
 | --- | --- | --- | --- | --- | --- |
 | 3 to 52 | Before and between the fixes | 43 | Over 150,000 | Over 2,700 | The findings above |
-| 201 to 211 | With the shared checks of buckets | 9 | 37,000 | 600 | Passed. Two more were stopped after timeouts: see item 1 below |
+| 201 to 211 | With the shared checks of buckets | 9 | 39,417 | 630 | Passed. Two more were stopped after timeouts: see item 1 below |
 | 401 to 416 | All fixes | 16 | 63,175 | 1,094 | 15 passed. In one, a delivery started before the nodes after a restore, and repeated a file |
+| 601 to 608 | The same, at a load average of 50 | 7 | 36,234 | 521 | 6 passed. In 603, a ground node did not stop within 90 s beside a slow bucket (item 1) |
+
+Two timeouts of the last row were the audit's own. Its operator had not cancelled the conflicts that left a watched file no space (603), and had not recognized one request for an adoption (605, which was stopped).
+Both are corrected, but those seeds have not run again.
 
 Seeds 401 to 416 recorded 301,271 events: 55,793 acknowledged transfers, 13,419 conflicts, 1,138 cancellations, 55,012 copies, 49,611 webhooks, 2,602 commands and 53,600 queries.
 Their faults were 321 kills, 156 terminations, 143 pauses, 141 slowdowns, 119 cuts, 44 lost states and 89 faults of volumes, with 4 failovers, 3 double primaries, 9 restores and 9 losses of the catalog,

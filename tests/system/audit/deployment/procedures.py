@@ -23,7 +23,8 @@ from audit.history import format_key
 STORE_PROCEDURES = ["add_store", "retire_store", "destroy_store", "restore_store"]
 CATALOG_PROCEDURES = ["restore_catalog", "lose_catalog", "lose_store_and_catalog"]
 POSTGRES_PROCEDURES = ["fail_over", "run_two_primaries"]
-ADOPTION_REQUESTS = "another catalog", "an adoption rebuilds it", "the catalog lists", "the catalog lacks"
+ADOPTION_REQUESTS = ("another catalog", "an adoption rebuilds it", "the catalog lists", "the catalog lacks",
+                     "that the fleet delivers into")
 MIN_STORE_COUNT = 3
 
 

@@ -15,6 +15,7 @@ from audit.deployment.senders import Senders
 from audit.deployment.site import (DELIVERY_TENANTS, GROUND_NODES, SATELLITES, STATIONS, TENANT_WEIGHTS,
                                    TWO_COPY_TENANT, Site, run_shell)
 from audit.deployment.tenants import Tenants
+from audit.history import format_key
 
 FAULT_GROUPS = ["satellites", "stations", "ground_nodes", "links", "stores", "database", "services"]
 PROCEDURES = STORE_PROCEDURES + CATALOG_PROCEDURES + POSTGRES_PROCEDURES
@@ -108,7 +109,12 @@ class Run:
             self.start_loop(self.procedures.run_next_procedure, 0.4 * interval_s, self.faults_end)
 
     def are_spools_drained(self) -> bool:
-        lists = map(self.senders.list_transfers, SATELLITES)
+        lists = list(map(self.senders.list_transfers, SATELLITES))
+        for name, transfers in zip(SATELLITES, lists):  # The copies of conflicts can leave a watched file no space.
+            for item in transfers or []:
+                if item["state"] == "conflict" and item["size_bytes"] > 1 << 20:
+                    key = format_key(item)
+                    self.site.record_request("cancel", name, "POST", f"/v1/transfers/{key}/cancel", key=key)
         reports = (self.site.send_request(name, "GET", "/v1/node")[1] for name in SATELLITES)
         return (all(not watch["pending_count"] for report in reports for watch in report.get("watches", []))
                 and all(transfers is not None and all(item["finished_time"] for item in transfers)
