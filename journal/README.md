@@ -50,6 +50,7 @@ Before [One ledger](one-ledger.md), the ledger consisted of files in the stores.
 - [A floor under each share: measured, not adopted](share-floor.md)
 - [A floor for a tenant that has fallen behind](shortfall-floor.md)
 - [Sources and links that cannot use their allocation](usable-rates.md)
+- [A sudden load with a slow solver](load-jumps.md)
 - [Late rounds, splits and merges](splits-and-merges.md)
 - [Short backlogs and cut-off regions](cut-off-regions.md)
 - [Fair queues in the relays: measured, not adopted](fair-relay-queues.md)

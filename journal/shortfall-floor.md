@@ -110,6 +110,8 @@ The oldest file's eighth of a share could fill the links of a slow satellite, wh
 
 ## What remains
 
+[A later entry](load-jumps.md) continues the first two items.
+
 1. `faults` 614 still violates the promise with polls of 10 ms, and 84 s of it take 2.5 CPU minutes. Try not taking the advance back from a tenant that its own links limit.
 2. Repeat 6,000 satellites, seed 611, without the floor and without the debt of starts, at 63 CPU minutes each, and trace the first ten seconds. Run two more seeds of 3,000, and of the other load scenarios.
 3. The random fleets of over 40 satellites did not run with this change. Select any tuning set by the scores of both versions, or by the fleets' traits.
