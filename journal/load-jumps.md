@@ -61,6 +61,8 @@ Commit 8162c0a, seeds 611 to 613 or only the first: efficiency / worst share / s
 | `huge_files`; `small_flood` | .947 / .938 / 0.15 / 0.01; .942 / .899 / unfinished / 66 |
 | 3,000 satellites | .944 / .896 / 21 / 18 |
 
+The manual's new runs of 600 satellites have da4098ac with the [usable rates](usable-rates.md) and the last three changes above. Those of 3,000 and 6,000 also have the first.
+
 ## What remains
 
 1. Repeat 6,000 satellites on seed 611, each other scenario on two more seeds, `full_size`, and `faults` with real processes and polls of 1 ms on an idle machine.
