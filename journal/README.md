@@ -133,6 +133,7 @@ Before [One ledger](one-ledger.md), the ledger consisted of files in the stores.
 - [What limits one node](node-speed.md)
 - [The cost of a byte](byte-cost.md)
 - [The passes over a byte at both ends](passes-at-the-ends.md)
+- [Hard traffic, and the size of one ground machine](hard-traffic.md)
 - [The link layer's CPU cost at 10 Gbit/s](relay-speed.md)
 - [Packets that a hop only authenticates](ciphertext-packets.md)
 - [Shards against the pipeline](relay-shards.md)
