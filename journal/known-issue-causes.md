@@ -6,7 +6,7 @@
 attempts of each other row, and asked whether some process knows the missing fact at some time. If one does, it now records that fact.
 If two histories leave the same state and need opposite answers, the row stays, and the table of losses names the assumption that must fail.
 
-Sixteen rows are gone, and two are new. **The target is missed:** promise 4 and the rows of failed assumptions alone are 29.
+Fifteen rows are gone, and two are new. **The target is missed:** promise 4 and the rows of failed assumptions alone are 29.
 
 ## What is recorded now
 
@@ -14,7 +14,7 @@ Sixteen rows are gone, and two are new. **The target is missed:** promise 4 and 
 | --- | --- | --- |
 | Two copies on one volume | Each successful check of a store gives the selector its device or bucket. A copy needs another one if any active store has one, and the repair moves earlier copies | A `stat` at the choice would hang with its store. A fallback to the same volume while the other is down would weaken the copy silently, so such files wait, as with two stores |
 | An unsaved command shown as confirmed | `backup_state` has the last entry of the log in a store's snapshot, and each command its entry's index | A mark after a failed backup, which a crash loses. It replaces a set in one node's memory |
-| A rebuild omits files without naming them | A recovery lists each store whose journal has a gap, into `unlisted_files` | Releasing them again needs the lost signature. They are still not delivered, which the guarantees state |
+| A rebuild omits files without naming them | A recovery lists each store whose journal has a gap, into `unlisted_files` | Releasing them again needs the lost signature. They are still not delivered, so the row stays |
 | A damaged release stays | It moves to `.crossflow/damaged/` once a copy is intact | Deletion would destroy a file that its tenant has replaced. The entry there is also the evidence: without it, a rebuilt catalog takes the absence for a removal, and deletes the last copy |
 | A repeated copy's ID, an equal marker, a used sidecar | A submission has two steps. Between them, the watch syncs the file's ID and hash, once for up to 64 files. The file and its lease stay open | A record at the scan knows no hash. My first version withdrew the record after each refusal, which would have synced 200 times a second on a full spool |
 | An urgent upload takes another's evictable files | The spool knows the running overdrafts of each priority, and evicts the files that lower ones need last | Reserving named files, which deliveries and changes of priority would invalidate |
@@ -48,6 +48,17 @@ of the link's rate, so the test imposes one of 3 s, in which the link keeps 1.4 
 | `test_equal_marker_waits_after_a_crash_before_the_removal_of_the_records` | The crash is at the fourth write instead of the third, because the marker has a record. Its own check still proves the crash point |
 | `test_marker_of_a_watch_is_delivered_after_its_file` | It waits for the store before it lists it |
 | The other former expected failures | Only the mark is gone, and some assert more |
+
+## The independent check
+
+| Finding | Result |
+| --- | --- |
+| `ShareBetweenTwoSimilarCapacitiesIsMet` had gone from 30 runs to one, although only one run in ten had missed the share | It has its 30 runs again, and all pass, in 440 CPU seconds |
+| The row of a damaged journal had become a sentence in the guarantees | It is back, with a test that expects the file in the listing |
+| The assumptions had grown to cover a retired CA's key, a running revoked node and a satellite's restore | Undone, because the manual offers those operations. Their five rows name no assumption |
+| `store resolve` denied an unreadable object while the node's first hash of it was running | It then reads the object itself |
+| One store got 1 of 100 sequential files | After one write with syncs of 100 ms, the selector avoids an idle store for 20 s, as designed. The fixture now spreads its 100 files over 80 s if it must |
+| A revoked ground node still listed its station | That was its old session, which an only path keeps for 8 s, against the test's 6.5. The test waits, and counts that node's sessions. It failed 2 of 12 runs on one core before, and 0 of 36 after |
 
 ## What remains
 

@@ -67,8 +67,16 @@ TEST(KnownMissTest, LossyChainPassesTheOtherChecksAndKeepsItsShareOnAverage) {
   EXPECT_GE(ratio_sum / kRunCount, 0.8);
 }
 
-// This one must pass. A share is the difference of two capacities, so errors of 2% halve it.
-TEST(KnownMissTest, ShareBetweenTwoSimilarCapacitiesIsMet) { EXPECT_GE(find_missed_ratio(90127, 1), 0.8); }
+/// The parameter is the index of the run.
+using SimilarCapacitiesTest = testing::TestWithParam<int>;
+INSTANTIATE_TEST_SUITE_P(, SimilarCapacitiesTest, testing::Range(0, 5 * kMaxRunCount));
+
+// This one must pass. A share is the difference of two capacities, so errors of 2% halve it. One run in ten missed it.
+TEST_P(SimilarCapacitiesTest, ShareBetweenTwoSimilarCapacitiesIsMet) {
+  Scenario scenario = make_random_fleet(90127).scenario;
+  scenario.seed += GetParam();
+  EXPECT_GE(simulate_scenario(scenario).scores.worst_window.value().ratio, 0.8);
+}
 
 // This one must pass. A share falls, and the debt of the old one is repaid from the new one.
 TEST(KnownMissTest, DebtOfAnEarlierShareCostsNoLaterShare) { EXPECT_GE(find_missed_ratio(80151, kMaxRunCount), 0.8); }
