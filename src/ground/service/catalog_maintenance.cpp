@@ -115,17 +115,21 @@ struct CatalogMaintenance::State {
 
 CatalogMaintenance::CatalogMaintenance(std::shared_ptr<Database> database, std::string node_name)
     : state_(new State{std::move(database)}) {
-  std::thread(&State::run_indexer, state_).detach();
-  std::thread(&State::run_log_exporter, state_).detach();
-  std::thread(&State::run_backup, state_).detach();
-  std::thread(&State::run_entitlement_writer, state_, std::move(node_name)).detach();
+  threads_.emplace_back(&State::run_indexer, state_);
+  threads_.emplace_back(&State::run_log_exporter, state_);
+  threads_.emplace_back(&State::run_backup, state_);
+  threads_.emplace_back(&State::run_entitlement_writer, state_, std::move(node_name));
 }
 
 CatalogMaintenance::~CatalogMaintenance() {
   std::unique_lock lock(state_->mutex);
   state_->is_stopping = true;
   state_->changed.notify_all();
-  if (!state_->changed.wait_for(lock, kStopTimeout, [&] { return state_->thread_count == 0; })) skip_exit_handlers();
+  const bool has_stopped = state_->changed.wait_for(lock, kStopTimeout, [&] { return state_->thread_count == 0; });
+  lock.unlock();
+  if (!has_stopped) skip_exit_handlers();
+  // A thread's own destructors still use OpenSSL, which an exit handler frees.
+  for (std::thread& thread : threads_) has_stopped ? thread.join() : thread.detach();
 }
 
 void CatalogMaintenance::add_sample(EntitlementSample sample, WallTime time) {

@@ -3,6 +3,8 @@
 #pragma once
 
 #include <memory>
+#include <thread>
+#include <vector>
 
 #include "base/core/entitlement_sample.hpp"
 #include "base/core/time.hpp"
@@ -27,6 +29,7 @@ class CatalogMaintenance {
  private:
   struct State;
   const std::shared_ptr<State> state_;
+  std::vector<std::thread> threads_;
 };
 
 }  // namespace crossflow
