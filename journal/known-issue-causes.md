@@ -59,6 +59,8 @@ of the link's rate, so the test imposes one of 3 s, in which the link keeps 1.4 
 | `store resolve` denied an unreadable object while the node's first hash of it was running | It then reads the object itself |
 | One store got 1 of 100 sequential files | After one write with syncs of 100 ms, the selector avoids an idle store for 20 s, as designed. The fixture now spreads its 100 files over 80 s if it must |
 | A revoked ground node still listed its station | That was its old session, which an only path keeps for 8 s, against the test's 6.5. The test waits, and counts that node's sessions. It failed 2 of 12 runs on one core before, and 0 of 36 after |
+| The audit's operator cancelled large conflicts, and the checker took that cancellation for the conflict's cause | Such a conflict needs an earlier cause again |
+| The audit's slow stop beside a slow bucket had no row | It has one. With unanswered writes, the stop takes about 70 s |
 
 ## What remains
 

@@ -8,7 +8,7 @@ from http.server import ThreadingHTTPServer
 
 import pytest
 
-from local_fleet import BINARY, TENANT, LocalFleet, wait_until
+from local_fleet import BINARY, TENANT, TIMEOUT_S, LocalFleet, wait_until
 from minio_server import BUCKET, MinioServer
 from test_bucket_restore import list_keys, minio, resolve_file, rewrite_keys
 from test_store_identity import send_file, wait_for_receipt
@@ -198,5 +198,29 @@ def test_ground_node_stops_during_the_hash_of_a_restored_object(fleet: LocalFlee
         process = fleet.nodes["ground"].process
         process.terminate()
         wait_until(lambda: process.poll() is not None, 3)
+    finally:
+        resumed.set()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a stop ends only the reads of objects")
+def test_ground_node_stops_while_a_bucket_delays_its_writes(fleet: LocalFleet, minio: MinioServer,
+                                                            store_proxy: ThreadingHTTPServer) -> None:
+    started, resumed = threading.Event(), threading.Event()
+
+    def pause_write(request: ProxyHandler) -> None:
+        if request.command == "PUT":
+            started.set()
+            resumed.wait()
+
+    fleet.start_nodes()
+    send_file(fleet, "first", "--wait")
+    store_proxy.select_error = pause_write
+    try:
+        send_file(fleet, "second")
+        if not started.wait(TIMEOUT_S):
+            pytest.fail("the ground node has sent no PUT request")
+        process = fleet.nodes["ground"].process
+        process.terminate()
+        wait_until(lambda: process.poll() is not None, 15)
     finally:
         resumed.set()

@@ -3,6 +3,7 @@
 import hashlib
 import os
 import re
+import time
 
 import pytest
 import test_tenant_delivery
@@ -55,6 +56,8 @@ def test_marker_follows_its_file_after_a_loss_of_the_catalog(fleet, monkeypatch)
     paths, store_pairs = [], set()
     while not store_pairs >= {("store", "store-2"), ("store-2", "store")}:
         assert len(paths) < 100, store_pairs
+        if len(paths) > 20:
+            time.sleep(1)  # After one slow write, new files avoid a store for StoreSelector::kLatencyLifetime (20 s).
         name = f"scene-{len(paths)}"
         (directory / name).write_text("pixels")
         (directory / f"{name}.sha256").write_text(f"{hashlib.sha256(b'pixels').hexdigest()}  {name}\n")

@@ -114,6 +114,9 @@ VIOLATIONS = [
     ("wrong_final_states", change_event("command", action="priority")),
     ("wrong_final_states", change_event("events", objects=[make_transfer(CANCELLED, "evicted")])),
     ("wrong_final_states", change_event("events", objects=[make_transfer(DELIVERED, "conflict")])),
+    ("wrong_final_states", change_event("command", action="priority")
+     | add_events(make_event("status", 4, make_transfer(CANCELLED, "conflict")),
+                  make_event("cancel", 5, action="cancel_conflict", key="radar/c"))),
     ("wrong_ledger_outcomes", change_event("command", key="radar/a")),
     ("lost_commands", change_event("commands", objects=[{"commands": []}])),
     ("lost_commands", change_event("commands", objects=[{"commands": [COMMAND | {"state": "failed"}]}])),

@@ -153,6 +153,8 @@ def find_wrong_final_states(facts: Facts) -> Violations:
     evictable_keys = {format_key(event["files"][0]) for event in facts.select("send") if event.get("is_evictable")}
     causes = {"cancelled": facts.cancelled_keys | evictable_keys, "evicted": evictable_keys, "failed": set()}
     causes["conflict"] = causes["cancelled"] | {key for key, items in facts.manifests_by_key.items() if items}
+    # The cancellation that follows a conflict is no cause of that conflict.
+    causes["cancelled"] |= {event["key"] for event in facts.select("cancel")} & causes["conflict"]
     for event, item in facts.statuses:
         if item["state"] in causes and (format_key(item) not in causes[item["state"]] or facts.is_released(item)):
             if item["state"] == "failed" or format_key(item) not in facts.reopened_keys:

@@ -114,7 +114,8 @@ class Run:
             for item in transfers or []:
                 if item["state"] == "conflict" and item["size_bytes"] > 1 << 20:
                     key = format_key(item)
-                    self.site.record_request("cancel", name, "POST", f"/v1/transfers/{key}/cancel", key=key)
+                    self.site.record_request("cancel", name, "POST", f"/v1/transfers/{key}/cancel", key=key,
+                                             action="cancel_conflict")
         reports = (self.site.send_request(name, "GET", "/v1/node")[1] for name in SATELLITES)
         return (all(not watch["pending_count"] for report in reports for watch in report.get("watches", []))
                 and all(transfers is not None and all(item["finished_time"] for item in transfers)
