@@ -4,7 +4,15 @@ import subprocess
 
 import pytest
 import test_tenant_delivery
-from catalog_access import adopt_store, back_up_catalog, back_up_store, remove_catalog, restore_catalog, restore_store
+from catalog_access import (
+    adopt_store,
+    back_up_catalog,
+    back_up_store,
+    remove_catalog,
+    restore_catalog,
+    restore_store,
+    run_sql,
+)
 from local_fleet import wait_until
 from test_delivery_progress import send_member
 from test_delivery_safety import DELIVER_COMMAND, list_stored_ids
@@ -31,11 +39,17 @@ def test_no_command_omits_a_file_whose_first_record_is_lost(site, fault):
     transfers = site.source.send_files("--wait", site.directory / "batch")
     expected_ids = {transfer["file_id"] for transfer in transfers}
     site.ground.stop()
-    entry_paths = sorted(site.directory.glob("store/.crossflow/journal/*/*"))
+    # The first entry opens the session. A store without the last one counts as restored, and refuses removals.
+    [last_number] = map(int, run_sql(site.fleet, "SELECT last_entry FROM sessions"))
+    [session_directory] = site.directory.glob("store/.crossflow/journal/*")
+    entry_paths = [session_directory / str(number) for number in range(2, last_number)]
+    assert entry_paths and all(path.exists() for path in entry_paths)
     if fault == "damaged entry":
-        entry_paths[1].write_text("damaged")
+        for path in entry_paths:
+            path.write_text("damaged")
     elif fault == "lost entry":
-        entry_paths[1].unlink()
+        for path in entry_paths:
+            path.unlink()
     elif fault == "restored catalog":
         restore_catalog(site.fleet)
         site.ground.start()
