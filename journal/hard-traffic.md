@@ -133,7 +133,7 @@ The target of 22 also needs faster links, because 25 Gbit/s with 5% loss carry 2
 1. Repeat an outage of the stores for over 30 minutes on an idle machine. The simulator has no S3 or PostgreSQL, so three hours of that are read from the code and not run.
 2. A backlogged tenant's small files still wait 0.4 s for a round, and its largest ones seconds. The oldest file's eighth could yield to them for a few seconds.
 3. The impairment proxy needs a second receiving thread before eight files can show the nodes' limit.
-4. During a store's outage, a ground node logs `fault_cleared` and `fault_raised` every second, because the message names the latest request. A hung store also makes stations call some ground nodes slow for a minute.
+4. A hung store makes stations call some ground nodes slow for a minute.
 5. The scorer does not know of a store's outage, so the cases `store` and `hang` ignore promise 4.
 6. A satellite's queue can shuffle the end of a file as the station's did. A deadline that rises slowly within a file would end that everywhere.
 7. No ground machine has run with a real network card, TLS or disks at this rate.

@@ -1,7 +1,5 @@
 #include "daemon/process/change_logger.hpp"
 
-#include <algorithm>
-
 #include "daemon/runtime/log.hpp"
 
 namespace crossflow {
@@ -31,17 +29,6 @@ void log_increase(std::string_view event, std::uint64_t previous, std::uint64_t 
   if (current > previous) log_event(LogLevel::Warning, event, {{"count", current - previous}});
 }
 
-void log_fault_changes(const std::vector<ComponentFault>& previous, const std::vector<ComponentFault>& current) {
-  for (const ComponentFault& fault : previous) {
-    if (std::ranges::count(current, fault) == 0)
-      log_event(LogLevel::Info, "fault_cleared", {{"component", fault.component}, {"error", fault.message}});
-  }
-  for (const ComponentFault& fault : current) {
-    if (std::ranges::count(previous, fault) == 0)
-      log_event(LogLevel::Error, "fault_raised", {{"component", fault.component}, {"error", fault.message}});
-  }
-}
-
 void log_fleet_changes(const FleetStatus& previous, const FleetStatus& current) {
   if (current.policy_hash != previous.policy_hash) {
     log_event(LogLevel::Info, "policy_changed",
@@ -56,6 +43,30 @@ void log_fleet_changes(const FleetStatus& previous, const FleetStatus& current) 
 }
 
 }  // namespace
+
+void ChangeLogger::log_fault_changes(const std::vector<ComponentFault>& faults, TimePoint now) {
+  std::map<std::string, std::set<std::string>> current;
+  for (const ComponentFault& fault : faults) {
+    current[fault.component].insert(fault.message);
+    logged_faults_.try_emplace(fault.component);
+  }
+  for (auto& [component, logged] : logged_faults_) {
+    const std::set<std::string>& messages = current[component];
+    std::ptrdiff_t cleared_count = std::ssize(logged.messages) - std::ssize(messages);
+    if (messages == logged.messages || (cleared_count == 0 && now < logged.next_time)) continue;
+    for (const std::string& message : logged.messages) {
+      if (!messages.contains(message) && cleared_count-- > 0)
+        log_event(LogLevel::Info, "fault_cleared", {{"component", component}, {"error", message}});
+    }
+    for (const std::string& message : messages) {
+      if (!logged.messages.contains(message))
+        log_event(LogLevel::Error, "fault_raised", {{"component", component}, {"error", message}});
+    }
+    logged.messages = messages;
+    logged.next_time = now + logged.backoff.take_delay();
+  }
+  std::erase_if(logged_faults_, [](const auto& entry) { return entry.second.messages.empty(); });
+}
 
 void ChangeLogger::log_connection_error(std::size_t port, const PortStatistics& current, TimePoint now) {
   const LinkCounters& previous = previous_.ports[port].counters;
@@ -84,7 +95,7 @@ void ChangeLogger::log_changes(const std::function<NodeStatistics()>& get_statis
   if (now < next_comparison_) return;
   next_comparison_ = now + 1s;
   NodeStatistics current = get_statistics();
-  log_fault_changes(previous_.faults, current.faults);
+  log_fault_changes(current.faults, now);
   std::erase_if(error_repeat_times_, [&](const auto& entry) { return entry.second <= now; });
   previous_.ports.resize(current.ports.size());
   for (std::size_t port = 0; port < current.ports.size(); ++port) {

@@ -365,6 +365,9 @@ Result<> run_node(ChangeSupervisor& change_supervisor, const DaemonComponents& c
     Result<> result = daemon.run();
     if (!result && !change_supervisor.handle_start_failure(result.error())) return result;
     if (!is_stopping) watchdog = start_restart_watchdog(restart_process);
+    // A call into a slow store can take minutes. Other nodes finish or undo it, as after a crash.
+    if (is_stopping && change_supervisor.get_credentials().get_identity().role == Role::Ground)
+      watchdog = start_stop_watchdog();
   }
   return is_stopping ? Result<>() : tl::make_unexpected(restart_process());
 }

@@ -53,6 +53,16 @@ std::vector<char*> list_pointers(std::vector<std::string>& strings) {
   return pointers;
 }
 
+std::jthread start_watchdog(std::function<void()> handle_timeout) {
+  try {
+    return std::jthread([handler = std::move(handle_timeout)](const std::stop_token& stop_token) {
+      if (sleep_unless_stopped(kStopTimeout, stop_token)) handler();
+    });
+  } catch (const std::system_error&) {
+    return {};  // The process has reached its thread limit.
+  }
+}
+
 }  // namespace
 
 std::optional<RestartState> take_restart_state() {
@@ -108,15 +118,18 @@ Result<> check_threads_stoppable() {
 }
 
 std::jthread start_restart_watchdog(std::function<Error()> restart) {
-  try {
-    return std::jthread([restart = std::move(restart)](const std::stop_token& stop_token) {
-      if (!sleep_unless_stopped(kStopTimeout, stop_token)) return;
-      log_event(LogLevel::Error, "process_restarting", {{"reason", "a thread of the previous start is blocked"}});
-      log_event(LogLevel::Error, "process_restart_failed", {{"error", restart().message}});
-    });
-  } catch (const std::system_error&) {
-    return {};  // The process has reached its thread limit.
-  }
+  return start_watchdog([restart = std::move(restart)] {
+    log_event(LogLevel::Error, "process_restarting", {{"reason", "a thread of the previous start is blocked"}});
+    log_event(LogLevel::Error, "process_restart_failed", {{"error", restart().message}});
+  });
+}
+
+std::jthread start_stop_watchdog() {
+  return start_watchdog([] {
+    log_event(LogLevel::Warning, "stop_timed_out", {{"reason", "a thread is blocked, as by a slow store or catalog"}});
+    flush_log();
+    std::_Exit(EXIT_SUCCESS);
+  });
 }
 
 }  // namespace crossflow

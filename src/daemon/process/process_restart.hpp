@@ -53,4 +53,7 @@ Result<> check_threads_stoppable();
 /// Calls `restart` unless the result is destroyed within 15 s.
 [[nodiscard]] std::jthread start_restart_watchdog(std::function<Error()> restart);
 
+/// Ends the process with exit code 0 unless the result is destroyed within 15 s.
+[[nodiscard]] std::jthread start_stop_watchdog();
+
 }  // namespace crossflow
