@@ -43,6 +43,8 @@ No run lost a file that the manual protects, released a wrong one, or released a
 | `store lost` listed a taken file of an intact store | The volume returned between two reads of an adoption, and got a new identity | The adoption fails, and can be repeated |
 | The retirement of a bucket never ended | It counted objects of interrupted releases, which no listing names | The last 200 objects of a tenant are compared with the catalog |
 | Three runs never recovered from a slow MinIO | Each of 590 waiting threads opened up to 64 connections; two nodes had 11,700 | A store's threads share 256 further requests. The same seeds then passed |
+| A ground node needed over 90 s to stop beside a slow bucket | It waited for each running call, with all its requests and retries | It exits after 15 s, as in a crash. With a paused MinIO and one file, the test takes 22 s instead of 75 |
+| `store adopt` exited with 4, "epoch N of the catalog has ended" | Another node recovered the adopted catalog at the same time | The steps after the adoption's commit are tried three times. A test runs the other node before each operation; the audit has not run since |
 
 Two are [known issues](../docs/known-issues.md), which the checker excuses: stale answers and repeated deliveries from a restored catalog or a former primary that no node has checked yet (5.5 s in one run), and a backup that has one copy for minutes after a store's outage.
 
@@ -79,9 +81,9 @@ With `--faults fail_over` alone, a new file had its receipt 0.5 to 3.6 s after e
 
 ## What remains
 
-1. **A store that is slower than its load for minutes.** With a quarter of a core, MinIO still had 2,500 requests in progress, one for each waiting thread. `store retire --lost` and `store adopt` then took 3 minutes or more, and one ground node
-   needed over 90 s to stop. The number of jobs for a bucket should follow its latency, as that of large writes does.
-2. **`store adopt` reads every store's whole journal,** and took 6 to 130 s here, for a few thousand releases. It also often exits with 4, "epoch N of the catalog has ended", when another node finishes its recovery. A repetition succeeds.
+1. **A store that is slower than its load for minutes.** With a quarter of a core, MinIO still had 2,500 requests in progress, one for each waiting thread. `store retire --lost` and `store adopt` then took 3 minutes or more,
+   which is a known issue: each starts an epoch, whose recovery visits every store. The number of jobs for a bucket should follow its latency, as that of large writes does. Beyond the shared limit, a batch also sends one request at a time; that cost is unmeasured.
+2. **`store adopt` reads every store's whole journal,** and took 6 to 130 s here, for a few thousand releases.
 3. **A restored catalog is used until a node checks it.** Comparing `complete_history_id` with `get_history_id()` in `DeliveryScheduler::poll_catalog` is a small change, which I tried. But
    `test_delivery_progress.py` expects deliveries on a restored catalog without a node, and a trigger changes SQLite's history too. Decide that first. Read-only SQLite connections have no history ID yet.
 4. The audit cuts no power, delays no packet, hangs no directory store, damages no byte and restores no bucket. [The list of promises](promises.md) names the rest.

@@ -9,6 +9,7 @@
 namespace crossflow {
 namespace {
 
+constexpr int kMaxAdoptionRetryCount = 2;
 constexpr std::size_t kMaxSightingCount = 10'000;
 /// Only a closed session gets an archive.
 constexpr Duration kMaxSessionDuration = 1h;
@@ -411,27 +412,36 @@ Result<std::vector<std::string>> CatalogGuard::skip_failed_stores() {
 Result<std::vector<std::string>> CatalogGuard::adopt_stores(std::optional<std::size_t> store_index, bool may_create,
                                                             std::optional<std::size_t> lost_index) {
   WallTime adoption_time;
-  const auto adopt = [&](const KnownStores& known, WallTime now) -> Result<std::vector<std::size_t>> {
+  std::optional<std::vector<std::size_t>> indices;  // Set once the catalog has the adoption.
+  Result<> result = run_change([&](const KnownStores& known, WallTime now) -> Result<> {
     adoption_time = now;
     ASSIGN_OR_RETURN(const bool is_migrated, settings_.migrate_stores
                                                  ? settings_.migrate_stores(known, /*is_adoption=*/true, may_create)
                                                  : false);
     RETURN_IF_ERROR(prepare_database(known, now, /*is_adoption=*/true));
-    ASSIGN_OR_RETURN(auto indices, recovery_.adopt_stores(store_index, may_create, lost_index, known, now,
-                                                          settings_.challenge_duration));
-    if (!is_migrated) return indices;
-    indices.resize(locations_.size());
-    std::iota(indices.begin(), indices.end(), 0);
-    return indices;
+    ASSIGN_OR_RETURN(
+        indices, recovery_.adopt_stores(store_index, may_create, lost_index, known, now, settings_.challenge_duration));
+    if (!is_migrated) return {};
+    indices->resize(locations_.size());
+    std::iota(indices->begin(), indices->end(), 0);
+    return {};
+  });
+  if (!indices) return tl::make_unexpected(result.error());
+  const auto finish_adoption = [&]() -> Result<> {
+    for (const std::size_t index : *indices) {
+      RETURN_IF_ERROR(check_store(index));
+      ASSIGN_OR_RETURN(const StatePointer state, acquire_state());
+      RETURN_IF_ERROR(complete_archives(database_, locations_, *state, index, adoption_time));
+    }
+    return {};
   };
-  ASSIGN_OR_RETURN(const auto indices, run_change(adopt));
+  result = result.and_then(finish_adoption);
+  // The other nodes recover the adopted catalog too, and can remove a temporary record or start the next epoch.
+  for (int count = 0; count < kMaxAdoptionRetryCount && !result && result.error().code != ErrorCode::Conflict; ++count)
+    result = check_catalog().and_then(finish_adoption);
+  RETURN_IF_ERROR(result);
   std::vector<std::string> locations;
-  for (const std::size_t index : indices) {
-    RETURN_IF_ERROR(check_store(index));
-    ASSIGN_OR_RETURN(const StatePointer state, acquire_state());
-    RETURN_IF_ERROR(complete_archives(database_, locations_, *state, index, adoption_time));
-    locations.push_back(locations_[index].store->get_location());
-  }
+  for (const std::size_t index : *indices) locations.push_back(locations_[index].store->get_location());
   return locations;
 }
 

@@ -56,5 +56,27 @@ TEST(InterruptedAdoptionTest, StoreThatIsMountedMeanwhileKeepsItsIdentity) {
   }
 }
 
+TEST(InterruptedAdoptionTest, RecoveryByAnotherNodeDoesNotFailTheCommand) {
+  for (const bool starts_epoch : {false, true}) {
+    for (int operation_index = 0, remaining_count = -1; remaining_count < 0; ++operation_index) {
+      SCOPED_TRACE(fmt::format("operation {}, starts_epoch {}", operation_index, starts_epoch));
+      CatalogSite site("dd", 1);
+      require_value(SampleFile({"acme", "scene"}, 1, 100).deliver_file(*site.start_process()));
+      site.catalog.restore_snapshot(SimulatedDisk(0));
+      remaining_count = operation_index;
+      const auto other_store = site.start_process();
+      const auto store = site.start_process({[&] {
+        if (remaining_count-- == 0 && other_store->get_guard().check_catalog() && starts_epoch)
+          require_value(other_store->get_guard().set_copy_count("other", 1));
+        return true;
+      }});
+      const auto locations = store->get_guard().adopt_stores(std::nullopt, /*may_create=*/false);
+      ASSERT_TRUE(locations) << locations.error().message;
+      EXPECT_EQ(locations->size(), 2);
+      EXPECT_EQ(site.count_rows("files"), 1);
+    }
+  }
+}
+
 }  // namespace
 }  // namespace crossflow

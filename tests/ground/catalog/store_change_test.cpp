@@ -1,5 +1,6 @@
 // A node fails at every operation of a command that adds, retires or gives up a store, and the command is repeated.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "ground/catalog/archives.hpp"
 #include "tests/ground/catalog/catalog_site.hpp"
@@ -167,6 +168,18 @@ TEST(ArchiveTest, DamagedArchiveIsRewrittenAtItsNextCheck) {
   rebuild_catalog(site);
   EXPECT_EQ(site.count_rows("releases"), kFileCount);
   EXPECT_EQ(site.count_rows("journal_gaps"), 0);
+}
+
+TEST(SlowBucketTest, ChangeOfAnotherStoreWaitsForFewRequests) {
+  MockS3Server server;
+  CatalogSite site("ds", 1, &server);
+  const auto store = site.start_process();
+  ASSERT_GT(deliver_files(*store)[1], 0);
+  std::atomic<int> request_count = 0;
+  server.set_interceptor([&](MockS3Server::Request&, const auto& execute) { return ++request_count, execute(); });
+  require_value(store->get_guard().add_store("store-2"));
+  // Nearly all are sequential, and an overloaded server takes seconds for each.
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(request_count, 5), "request_count");
 }
 
 }  // namespace
