@@ -39,6 +39,12 @@ The bypass then split its streams between two nodes, and the source found that o
 The rules ran together, so only run B gives one its own gain: weaker marks alone end the collapse. In run C, the last large files got their receipts within 1.6 s of their last bytes, against 13 s in run B.
 Its last file came from a host that lost 61% of its CPU time to the hypervisor.
 
+## A call and its hedge
+
+With two stores of 1 Mbit/s, 20 files of 100 kB had no receipt after 57 s, and their last one after 123 s; the rates allow 8 s. Each batch was hedged twice, and each call that found its claim revoked
+made a new one, which revoked that of the others, up to five times. An earlier call now yields once a later one repeats its claim. That gives 50 s (single runs on a shared machine).
+Yielding at the first revocation would be faster, but the hedge may be in a hung store, and the file would then wait for the timeout of 5 minutes. The remaining repetitions are a known issue.
+
 ## What failed
 
 - **TCP was not the cause.** On nine machines, one host took 2.5 Gbit/s of uploads beside its streams, also with busy cores. At 1.5 Gbit/s it lost 0.7% of its datagrams, and 0.1% with connections paced at 400 Mbit/s.

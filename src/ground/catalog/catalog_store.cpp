@@ -15,6 +15,7 @@ namespace {
 
 /// An offer is repeated after a takeover, a revocation, the end of its session or the error of a store.
 constexpr int kMaxOfferCount = 5;
+constexpr std::size_t kMaxRepeatedOfferCount = 10'000;
 /// A collector leaves a claim alone for this many takeover delays, because no file waits for it.
 constexpr int kCollectionDelayFactor = 60;
 constexpr std::size_t kArchivesPerCollection = 64;
@@ -96,6 +97,7 @@ std::vector<Result<LedgerRecord>> CatalogStore::decide_offers(std::span<Offer> o
   const auto fail_offers = [&](std::span<Offer* const> failed, const Error& error) {
     for (const Offer* offer : failed) get_record(offer) = tl::make_unexpected(error);
   };
+  const auto call_number = std::make_shared<const std::uint64_t>(++call_count_);
   StoreIndices excluded;
   for (int count = 0; count < kMaxOfferCount && !pending.empty(); ++count) {
     const auto state = guard_.acquire_state();
@@ -130,11 +132,24 @@ std::vector<Result<LedgerRecord>> CatalogStore::decide_offers(std::span<Offer> o
     if (!results) fail_offers(losers, results.error());
     for (std::size_t position = 0; results && position < losers.size(); ++position) {
       const auto record = explain_loss(**state, *losers[position], std::span(*results).subspan(3 * position, 3));
-      if (record && !*record) pending.push_back(losers[position]);
+      if (record && !*record && register_repeated_offer(losers[position]->proposal.record.key.file, call_number))
+        pending.push_back(losers[position]);
       if (!record || *record) get_record(losers[position]) = record.map([](const auto& winner) { return *winner; });
     }
   }
   return records;
+}
+
+/// A slow call and its hedge would otherwise revoke each other's claims, and write the file up to kMaxOfferCount times
+/// each. The earlier call yields only once the later one has returned from a store, because that store may hang.
+bool CatalogStore::register_repeated_offer(const FileKey& key,
+                                           const std::shared_ptr<const std::uint64_t>& call_number) {
+  const std::lock_guard lock(mutex_);
+  if (repeating_calls_.size() >= kMaxRepeatedOfferCount) repeating_calls_.clear();
+  std::weak_ptr<const std::uint64_t>& entry = repeating_calls_[key];
+  if (const auto other_number = entry.lock(); other_number && *other_number > *call_number) return false;
+  entry = call_number;
+  return true;
 }
 
 std::optional<CopyBatch> CatalogStore::stage_copies(const CatalogState& state, std::size_t store_index,

@@ -101,6 +101,8 @@ class CatalogStore {
  private:
   /// Returns the record of each offer's file ID. They go to the store `store_index`, or else to any that takes them.
   std::vector<Result<LedgerRecord>> decide_offers(std::span<Offer> offers, std::optional<std::size_t> store_index);
+  /// Returns whether the call `call_number` may claim `key` again, which it may not while a later call does so.
+  bool register_repeated_offer(const FileKey& key, const std::shared_ptr<const std::uint64_t>& call_number);
   /// Returns the error of an offer that must not be repeated in this store.
   Result<> submit_offers(const CatalogState& state, std::size_t store_index, std::vector<Offer*> offers);
   /// Stages the second copies that `offers` need. If that fails, it fails those offers, and removes them from the list.
@@ -135,6 +137,9 @@ class CatalogStore {
   std::mutex mutex_;
   std::set<FileKey> hashed_files_;      // Those whose hash is being computed.
   std::set<FileKey> unreadable_files_;  // Those whose latest hash has ended with an error.
+  /// The number of the latest call of decide_offers() that has lost a claim of the file. It expires with the call.
+  std::map<FileKey, std::weak_ptr<const std::uint64_t>> repeating_calls_;
+  std::atomic<std::uint64_t> call_count_ = 0;
   std::atomic<std::uint64_t> degraded_file_count_ = 0;
   std::atomic<TimePoint> next_count_time_ = TimePoint::min();
 };

@@ -1,8 +1,13 @@
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
+
+#include <condition_variable>
+#include <thread>
 
 #include "ground/catalog/stall_meter.hpp"
 #include "ground/catalog/store_selector.hpp"
 #include "tests/ground/catalog/catalog_site.hpp"
+#include "tests/support/test_stores.hpp"
 
 namespace crossflow {
 namespace {
@@ -49,6 +54,49 @@ TEST(StallMeterTest, SlowCatalogExcusesASlowStoreButNotOneThatHangs) {
       EXPECT_EQ(stall.has_value(), bytes_per_second == 0 && second >= 30) << second;
     }
   }
+}
+
+/// Returns how often a slow call and its equally slow hedge write one file.
+std::size_t count_hedged_writes() {
+  SimulatedDisk disk(/*seed=*/1);
+  SimulatedCatalog catalog;
+  const auto file_system = disk.mount_file_system();
+  const auto store = open_test_store(catalog, *file_system);
+  std::mutex mutex;
+  std::condition_variable changed;
+  std::set<std::string> attempt_ids;
+  bool has_finished_call = false;
+  // Each write of the file lasts until the other call has claimed the file again, or has returned.
+  file_system->set_operation_hook([&](std::string_view operation, const std::string& path) {
+    constexpr std::string_view kPrefix = "/publishing/acme/";
+    if (operation != "create_directory" || path.find(kPrefix) == std::string::npos) return Result<>();
+    const std::string suffix = path.substr(path.find(kPrefix) + kPrefix.size());
+    std::unique_lock lock(mutex);
+    if (!attempt_ids.insert(suffix.substr(0, suffix.find_first_of("/."))).second) return Result<>();
+    changed.notify_all();
+    changed.wait(lock, [&, count = attempt_ids.size()] { return has_finished_call || attempt_ids.size() > count; });
+    return Result<>();
+  });
+  const SampleFile file({"acme", "scene"}, 1, 100);
+  std::jthread slow_call([&] {
+    std::ignore = file.deliver_file(*store);
+    const std::lock_guard lock(mutex);
+    has_finished_call = true;
+    changed.notify_all();
+  });
+  std::unique_lock lock(mutex);
+  changed.wait(lock, [&] { return has_finished_call || !attempt_ids.empty(); });
+  lock.unlock();
+  EXPECT_TRUE(file.deliver_file(*store));
+  slow_call.join();
+  return attempt_ids.size();
+}
+
+TEST(HedgedReleaseTest, SlowCallAndItsHedgeDoNotKeepRevokingEachOther) { EXPECT_EQ(count_hedged_writes(), 4); }
+
+TEST(HedgedReleaseTest, SlowCallAndItsHedgeEachWriteOnce) {
+  const std::size_t write_count = count_hedged_writes();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(write_count, 2), "write_count");
 }
 
 TEST(StallVerdictTest, SlowCatalogMovesNoUpload) {
