@@ -73,6 +73,27 @@ TEST(AllocationTest, AShareThatASlowDiskCannotUseMovesToAnotherSatellite) {
   }
 }
 
+TEST(AllocationTest, ATenantRegainsItsShareAfterItsDiskRecovers) {
+  TestScenario scenario(3, 1, 1);
+  for (const NodeIndex source : {0, 1}) scenario.add_link(source, 2, make_link(20_mbps));
+  scenario.add_link(2, scenario.get_station(0), make_link(16_mbps));
+  scenario.add_file(0, 70'000'000, 0, "alpha");
+  scenario.add_file(1, 70'000'000, 0, "beta");
+  scenario.drain_s = 0;
+  scenario.must_drain = false;
+  SimulationSetup setup = make_simulation_setup(scenario, {}, /*has_payload=*/true);
+  setup.faults.push_back({.kind = FaultKind::SlowDisk, .duration = 15s, .magnitude = 3});
+  const RunScores scores = Simulation(scenario, std::move(setup)).finish_run().scores;
+  const auto compute_share_ratio = [&](std::size_t first_second) {
+    double decoded_bytes = 0;
+    for (const std::vector<TenantSecond>& tenants : std::span(scores.seconds).subspan(first_second, 10))
+      decoded_bytes += tenants.at(0).decoded;
+    return decoded_bytes / static_cast<double>(8_mbps * 10s);
+  };
+  EXPECT_LT(compute_share_ratio(5), 0.5);
+  EXPECT_GT(compute_share_ratio(20), 0.9);
+}
+
 /// From second 2, the relay on the shorter of two paths reads its socket at `receive_rate`.
 double measure_efficiency_with_slow_relay(Rate receive_rate, Rate downlink_rate) {
   TestScenario scenario(4, 1, 1);

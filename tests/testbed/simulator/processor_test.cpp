@@ -1,4 +1,6 @@
 // The finite CPU time of simulated nodes.
+#include <gtest/gtest-spi.h>
+
 #include "tests/testbed/scenario/sample_scenario.hpp"
 #include "tests/testbed/simulator/test_scenario.hpp"
 
@@ -79,6 +81,39 @@ TEST(ProcessorTest, SourceRateIsACapacityForTheNodesAndTheScores) {
     decoded_bytes += tenants.at(0).decoded;
   }
   EXPECT_NEAR(decoded_bytes, 7'500'000, 500'000);
+}
+
+TEST(ProcessorTest, SourceExceedsItsRateOnAnIdleLink) {
+  TestScenario scenario = make_fast_scenario();
+  scenario.source_rate = 5_mbps;
+  EXPECT_LT(measure_last_receipt_s(scenario), 2.5);
+}
+
+/// All ground nodes together have the cores for 0.68 of the eight downlinks.
+double measure_overloaded_ground_efficiency(std::size_t ground_node_count) {
+  constexpr NodeIndex kSatelliteCount = 8;
+  TestScenario scenario(kSatelliteCount, kSatelliteCount, ground_node_count);
+  scenario.scale = 0.01;
+  scenario.relay_buffer_bytes = 1'340'000;
+  scenario.drain_s = 0;
+  scenario.must_drain = false;
+  set_core_count(scenario, Role::Ground, 5.1 / static_cast<double>(ground_node_count));
+  for (NodeIndex satellite = 0; satellite < kSatelliteCount; ++satellite) {
+    scenario.add_link(satellite, scenario.get_station(satellite), {.rate = 25_mbps, .delay = 5ms, .loss = 0.02});
+    for (int index = 0; index < 60; ++index) scenario.add_file(satellite, 2'000'000);
+  }
+  const RunRecord record = Simulation(scenario, make_simulation_setup(scenario, {}, false)).finish_run();
+  EXPECT_TRUE(has_kept_promises(record));
+  const double efficiency = record.scores.efficiency.value();
+  testing::Test::RecordProperty(fmt::format("efficiency_{}", ground_node_count), std::to_string(efficiency));
+  return efficiency;
+}
+
+// Each bypass of a node adds its load to the other nodes, which the stations then bypass too.
+TEST(ProcessorTest, OverloadedGroundNodesKeepTheRateOfTheirCores) {
+  EXPECT_GT(measure_overloaded_ground_efficiency(1), 0.6);
+  const double efficiency = measure_overloaded_ground_efficiency(4);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(efficiency, 0.6), "efficiency");
 }
 
 TEST(ProcessorTest, ScaledByteCostsAsMuchAsTheBytesThatItRepresents) {
