@@ -61,8 +61,30 @@ The runs used real processes on a busy machine, once each.
 The other nodes reported faults. By my reading, unshared checks do the same: a copy that lacks none of the latest entries passes every check, and its first new entry makes the original the incomplete one.
 The operator must then keep that copy. By the code, the node that uses it objects to an adoption of the original.
 
+## Allocation and forwarding
+
+These bear only on promise 4. Runs are simulated, with up to 16 satellites, unless they say "real". Real ones shared a busy machine.
+
+| Code | Likeliest break | Result |
+| --- | --- | --- |
+| [The source rate](simulated-processors.md#rounds-gave-a-source-more-than-it-could-send) | Its default slows a lone source | Real, on one Zen 5 core, whose default is 1.5 Gbit/s: 4.3 to 4.6 Gbit/s with and without the limit, because spare routes carry the rest. Over four paths, a limit of 0.6 of the links cost 11%, and one of 0.15 nothing. A cgroup's quota does not lower the default |
+| | Its default lowers a share | **It does.** Real, on that core, with three quarters of a downlink of 4 Gbit/s: 1.4 Gbit/s, against 2.3 without the limit, in one run each. See below |
+| | a541ae8 rejects the new field | Real, with two old and two new satellites in three arrangements, one with two domains: efficiency 0.95, weights of 9 to 1 kept, and no malformed message. The limit was reported but did not bind. A flow's limit was only read |
+| | The scorer counts it in a scenario that omits it | Read: no. `emulate` then scores the nodes' default against the links alone, and `simulate` has no limit, even with `satellite_cores` |
+| [Usable rates](usable-rates.md) | A limit outlasts its cause | The rates returned within 3 s after a pause of 8 s of a source or either relay. `ATenantRegainsItsShareAfterItsDiskRecovers` covers a disk. After a minute in which the only relay read its socket at a tenth of one link's rate, shares returned in 10 to 19 s, with and without the links' limits, on four seeds. I did not trace that delay |
+| [Small files' advance](hard-traffic.md#the-burst) | A tenant with only small files exceeds its share, or starves another | With 0.05, 1 and 20 times the other's weight, each tenant got at least 0.915 of its share. Backlogs of 9 s got 0.90 beside small files, and 0.94 beside a large one |
+| [Round numbers](load-jumps.md) | A stale round replaces a newer one | Read: the change only keeps the number of the last applied round, which still rejects older ones |
+| | The tests pass without the changes | Those of the round numbers, the sum of starts and the period each fail without theirs |
+
+**The source rate narrows promise 4.** It is a setting, so a share that it limits can be less than both the links and the cores allow, and the tenfold scores count the same setting.
+Guarantees and scores now say so. I kept the default, because the tenfold fleet has an efficiency of 0.70 without it.
+
+[The overloaded ground's collapse](simulated-processors.md#a-ground-without-enough-cores-collapses) needs only eight satellites and a second of CPU time. With cores for 0.68 of the downlinks, one ground node has an efficiency of 0.66, and four have 0.33,
+at times the rate of one of them. Eight nodes behind 16 stations have 0.57 to 0.60. I tried no fix: a station's buffer fills with the slowest node's data, so the other nodes' windows are unused whether or not they have spare cores.
+
 ## What remains
 
 1. A node could stop writing to a store while other nodes report that they miss its entries there. Today no node's verdict closes a store for another, so that one wrong mount cannot stop the fleet.
 2. Capture the packets of a relay that runs several lanes, across a key update. The run above used one lane.
-3. I did not read the changes to the allocation and the simulator, which bear only on promise 4.
+3. A satellite should derive its source rate from its own CPU time, so that only the hardware limits a share.
+4. A ground node should report its CPU load, so that stations bypass a node only if the others can take its data.

@@ -133,6 +133,7 @@ The rule for half of the relay buffer then bypasses it at a delay of 0.7 s, and 
 | No bypass; no weights; no detours, against 0.33 in an earlier build | 0.54; 0.41; 0.37 |
 
 **None was kept.** Waiting 4 s would stop a whole station for that long behind one slow node. The model may also exaggerate: it queues a ground node's whole overload in its socket, where real workers would withhold credit first.
+It is a known issue, whose test needs [only eight satellites](audit-reading.md#allocation-and-forwarding).
 
 ## What remains
 
