@@ -72,15 +72,19 @@ class CommandTimer:
               f"{cpu_s:.2f} | {growth_mib:.0f} | {len(output) / 1000:.0f} | {' '.join(error.split())} |", flush=True)
         return output
 
-    def time_command(self, command: str, *operands: str, max_exit_code: int = 0, repeat_count: int = 1) -> str:
-        """The label omits `operands`, which follow the arguments in `command`."""
+    def time_command(self, command: str, *operands: str, max_exit_code: int = 0, error_pattern: bytes | None = None,
+                     repeat_count: int = 1) -> str:
+        """The label omits `operands`, which follow `command`. Output that matches `error_pattern` fails the case."""
         def run_case() -> tuple[bytes, float, str]:
             # ru_maxrss of a direct child would include the memory of this process.
             with tempfile.NamedTemporaryFile("r") as usage:
                 prefix = ["time", "-qf", "%M", "-o", usage.name, "timeout", str(TIMEOUT_S), str(BINARY)]
                 result = subprocess.run([*prefix, *shlex.split(command), *operands], capture_output=True)
                 error = f"exit code {result.returncode}: {result.stderr[-200:].decode(errors='replace')}"
-                return result.stdout, int(usage.read()) / 1024, error * (result.returncode > max_exit_code)
+                error *= result.returncode > max_exit_code
+                if error_pattern and (match := re.search(error_pattern, result.stdout)):
+                    error += match[0].decode(errors="replace")
+                return result.stdout, int(usage.read()) / 1024, error
 
         return self.measure_case(command + " ..." * bool(operands), run_case, repeat_count).decode()
 

@@ -249,8 +249,9 @@ class Benchmark:
         timer.time_command("simulate -o simulated -q --no-payload", str(REPOSITORY / "scenarios/minimal"))
         timer.time_queries("report simulated", "report simulated --time-table")
         timer.time_command(f"simulate-faults --threads 1 --count {self.scale}")
-        # Some random fleets violate promise 4 (docs/performance.md), which gives exit code 1.
-        timer.time_command(f"simulate-fleets --threads 1 --max-satellites 40 --count {3 * self.scale}", max_exit_code=1)
+        # Some random fleets violate promise 4 (docs/performance.md), which gives the same exit code 1 as "safety".
+        timer.time_command(f"simulate-fleets --threads 1 --max-satellites 40 --count {3 * self.scale}", max_exit_code=1,
+                           error_pattern=rb"(?m)^  safety: .*")
         timer.time_command("emulate -o emulated -q --duration 2", str(REPOSITORY / "scenarios/minimal"))
 
 
