@@ -36,6 +36,7 @@ No run lost a file that the manual protects, released a wrong one, or released a
 | After `store adopt --lost`, `store lost` gave no warning, although 34 releases were unknown | Only a restored store was compared with the fleet's heads | Each session that only the fleet remembers becomes a gap, which later rebuilds keep |
 | With a lost catalog, `/v1/releases/ID` answered 404, "not released" | The database's NotFound reached the client | It is 503 |
 | A restored catalog denied later releases for as long as it waited for an adoption | Only a later epoch in a store marked it as unrecovered, and two errors preceded that check | A node marks it at its first read |
+| A delivery that started before the nodes after a restore repeated a file | Only a node compared `complete_history_id` with `get_history_id()` | `OpenCatalog::start_query` does so for a writer, which also covers named files and removals. Deliveries now wait for a node after a promotion or a change of SQLite's schema, too |
 | `store show` and `/v1/stores` said that no file lacked a copy while the node had no count | 0 was the initial value | The count is null until it is known |
 | `complete_time` covered up to 2.4 s of files that the catalog lacked | It came from a message's age, which omits retransmissions | The satellite dates the batch |
 | The same, by up to 0.8 s | A client's response precedes the node's task, and the thread can stall between its tasks and its poll | The date is that of the previous step |
@@ -46,7 +47,7 @@ No run lost a file that the manual protects, released a wrong one, or released a
 | A ground node needed over 90 s to stop beside a slow bucket | It waited for each running call, with all its requests and retries | It exits after 15 s, as in a crash. With a paused MinIO and one file, the test takes 22 s instead of 75 |
 | `store adopt` exited with 4, "epoch N of the catalog has ended" | Another node recovered the adopted catalog at the same time | The steps after the adoption's commit are tried three times. A test runs the other node before each operation; the audit has not run since |
 
-Two are [known issues](../docs/known-issues.md), which the checker excuses: stale answers and repeated deliveries from a restored catalog or a former primary that no node has checked yet (5.5 s in one run), and a backup that has one copy for minutes after a store's outage.
+Two are [known issues](../docs/known-issues.md), which the checker excuses: stale answers from a restored catalog or a former primary that no node has checked yet (5.5 s in one run), with repeated deliveries from the latter, and a backup that has one copy for minutes after a store's outage.
 
 My wrong guesses: I first took `complete_time` for the time of arrival, and my first two tests, with a long delay and a paused ground node, passed on the old code. Only loss reproduced it. I then
 excused the remaining cases as an effect of suspending the satellite, until one appeared without a suspension.
@@ -57,7 +58,7 @@ A check is only as strict as its exceptions, which are all in `facts.py` and `ch
 
 - A file with one copy may be lost if it was in a destroyed or restored store and `store lost` lists it. Its ID may be used again only after `store resolve --as lost`, or if the catalog went with that store.
 - A cursor may repeat after a rollback of the catalog. A delivery may repeat, or need `--abandon`, if the rollback came within 2 s. Each overlapping fault of a ground node, store, database or delivery extends that time.
-- Stale answers and repeated deliveries are not checked while two primaries run, nor between a restore and the first check of a node.
+- Stale answers and repeated deliveries are not checked while two primaries run. Nor are stale answers between a restore and the first check of a node.
 
 ## Runs
 
@@ -84,6 +85,6 @@ With `--faults fail_over` alone, a new file had its receipt 0.5 to 3.6 s after e
 1. **A store that is slower than its load for minutes.** With a quarter of a core, MinIO still had 2,500 requests in progress, one for each waiting thread. `store retire --lost` and `store adopt` then took 3 minutes or more,
    which is a known issue: each starts an epoch, whose recovery visits every store. The number of jobs for a bucket should follow its latency, as that of large writes does. Beyond the shared limit, a batch also sends one request at a time; that cost is unmeasured.
 2. **`store adopt` reads every store's whole journal,** and took 6 to 130 s here, for a few thousand releases.
-3. **A restored catalog is used until a node checks it.** Comparing `complete_history_id` with `get_history_id()` in `DeliveryScheduler::poll_catalog` is a small change, which I tried. But
-   `test_delivery_progress.py` expects deliveries on a restored catalog without a node, and a trigger changes SQLite's history too. Decide that first. Read-only SQLite connections have no history ID yet.
+3. **A restored catalog answers queries until a node checks it,** because read-only SQLite connections have no history ID. Deliveries wait, except after a rollback in place and on a former primary, which both keep that ID.
+   `has_later_backup` would detect the rollback, but needs a timeout, so that a hung store delays no delivery from the others. The audit has not run since deliveries wait.
 4. The audit cuts no power, delays no packet, hangs no directory store, damages no byte and restores no bucket. [The list of promises](promises.md) names the rest.

@@ -10,10 +10,11 @@ import pytest
 from catalog_access import (adopt_store, back_up_catalog, find_sqlite_path, read_documents, remove_catalog,
                             restore_catalog, run_sql)
 from fleet_operator import configure_commanded_fleet, start_commanded_fleet
-from local_fleet import BINARY, TENANT, run_crossflow, wait_until
+from local_fleet import TENANT, run_crossflow, wait_until
 from postgres_server import PostgresServer
 from test_bucket_restore import minio
 from test_command_persistence import get_weights, publish_change
+from test_delivery_safety import DELIVER_COMMAND
 from test_store_changes import add_directory, rebuild_catalog
 from test_store_identity import run_store_command, wait_for_fault, wait_for_link
 from test_tenant_delivery import TenantFixture, read_tree, webhook
@@ -125,17 +126,50 @@ def test_copy_whose_event_waits_is_not_repeated_after_the_loss_of_the_catalog(si
     assert webhook.events[-1] == webhook.events[0] | {"status": 204}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a ground node notices the restore")
 def test_delivery_that_starts_before_the_ground_node_repeats_no_file_after_a_restore(site):
     site.send_file("scene")
     back_up_catalog(site.fleet)
     assert site.run_releases("deliver", "--to", "inbox") == ["scene"]
     (site.inbox / "scene").unlink()
+    site.send_file("later")
     site.ground.stop()
     restore_catalog(site.fleet)
-    subprocess.run([BINARY, "releases", "deliver", "--to", "inbox", "--store", "store", "--tenant", TENANT],
-                   cwd=site.directory)
-    adopt_store(site.fleet)
+    with subprocess.Popen([*DELIVER_COMMAND, "--follow"], cwd=site.directory) as follower:
+        try:
+            for file_ids in [], ["scene"]:
+                result = subprocess.run([*DELIVER_COMMAND, *file_ids], cwd=site.directory, capture_output=True)
+                assert result.returncode != 0 and b"start a ground node" in result.stderr
+            adopt_store(site.fleet)
+            wait_until((site.inbox / "later").exists)
+        finally:
+            follower.terminate()
+    site.run_releases("deliver", "--to", "inbox")
+    assert read_tree(site.inbox) == {"later": "later"}
+
+
+def test_catalog_that_was_not_restored_delivers_without_a_ground_node(site):
+    site.send_file("scene")
+    site.ground.stop()
+    assert site.run_releases("deliver", "--to", "inbox") == ["scene"]
+    site.ground.start()  # The fixture stops it.
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a rollback in place keeps the value of get_history_id()")
+def test_delivery_that_starts_before_the_ground_node_repeats_no_file_after_a_rollback_in_place(fleet):
+    fleet.catalog = "sqlite"
+    site = TenantFixture(fleet)
+    site.send_file("scene")
+    site.ground.stop()
+    path = find_sqlite_path(fleet)
+    snapshot = {file_path: file_path.read_bytes() for file_path in path.parent.glob(path.name + "*")}
+    site.ground.start()
+    site.run_releases("deliver", "--to", "inbox")
+    (site.inbox / "scene").unlink()
+    site.send_file("later")
+    site.ground.stop()
+    for file_path, content in snapshot.items():
+        file_path.write_bytes(content)
+    subprocess.run(DELIVER_COMMAND, cwd=site.directory)
     assert read_tree(site.inbox) == {}
 
 

@@ -12,7 +12,7 @@ from contextlib import ExitStack
 
 import pytest
 import test_tenant_delivery
-from catalog_access import back_up_catalog, refuse_rows, remove_catalog, restore_catalog, run_sql
+from catalog_access import adopt_store, back_up_catalog, refuse_rows, remove_catalog, restore_catalog, run_sql
 from local_fleet import BINARY, TENANT, TIMEOUT_S, run_crossflow, wait_until
 from minio_server import BUCKET
 from test_delivery_safety import DELIVER_COMMAND, read_delivery, trace_delivery
@@ -92,11 +92,18 @@ def test_termination_waits_for_the_record_of_a_publication(site):
     assert os.listdir(site.inbox) == []
 
 
+def update_history_id(site):
+    """A trigger increments SQLite's schema_version, as a restore does, so a delivery would wait for a ground node."""
+    run_sql(site.fleet, "UPDATE catalog_state SET complete_history_id = rtrim(complete_history_id, '0123456789')"
+                        " || (SELECT schema_version FROM pragma_schema_version)", "SELECT 1")
+
+
 def test_publication_is_remembered_while_the_catalog_refuses_its_record(site):
     site.send_file("scene")
     site.ground.stop()
     with ExitStack() as cleanup:
         with refuse_rows(site.fleet, "deliveries", "UPDATE", "state", "published"):
+            update_history_id(site)
             process = cleanup.enter_context(subprocess.Popen([*DELIVER_COMMAND, "--follow"], cwd=site.directory))
             cleanup.callback(process.kill)
             wait_until((site.inbox / "scene").exists)
@@ -104,6 +111,7 @@ def test_publication_is_remembered_while_the_catalog_refuses_its_record(site):
                 path.unlink()
             time.sleep(1)
             assert read_delivery(site, "scene") == "staged"
+        update_history_id(site)
         wait_until(lambda: read_delivery(site, "scene") == "finished")
     assert [path.name for path in site.inbox.rglob("*")] == [".partial-staging.d"]
 
@@ -216,6 +224,8 @@ def test_delivery_that_starts_during_a_restore_repeats_no_file(site, webhook, st
     remove_catalog(site.fleet)
     assert subprocess.run(DELIVER_COMMAND, cwd=site.directory).returncode != 0
     restore_catalog(site.fleet)
+    assert subprocess.run(DELIVER_COMMAND, cwd=site.directory).returncode != 0
+    adopt_store(site.fleet)
     assert site.run_releases("deliver", "--to", "inbox") == ([] if state == "finished" else ["scene"])
     assert read_tree(site.inbox) == {}
 

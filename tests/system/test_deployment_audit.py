@@ -108,6 +108,7 @@ VIOLATIONS = [
     ("repeated_copies", repeat_event("delivery")),
     ("repeated_copies", repeat_event("delivery") | add_events(make_event("rollback", 5))),
     ("repeated_copies", repeat_event("delivery") | add_events(make_event("rollback", 18))),
+    ("repeated_copies", repeat_event("delivery") | add_events(make_event("stale_catalog", 20))),
     ("needless_interventions", add_events(make_event("intervention", 25, name="a", is_bucket=False))),
     ("wrong_losses", add_events(make_event("losses", 30, TAKEN, error=""))),
     ("wrong_losses", add_events(DESTRUCTION, make_event("losses", 30, DELIVERED, error=""))),
@@ -149,6 +150,7 @@ def check_record(changes):
 @pytest.mark.parametrize("changes", [
     {},
     repeat_event("delivery") | add_events(ROLLBACK),
+    repeat_event("delivery") | add_events(make_event("two_primaries", 20)),
     repeat_event("cursor") | add_events(ROLLBACK),
     FORGOTTEN_RELEASE | {"warning": make_event("losses", 30, error="the catalog omits its files")},
     {"publication": DESTRUCTION} | add_events(make_event("losses", 30, TAKEN, error="")),

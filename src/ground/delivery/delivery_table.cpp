@@ -68,7 +68,7 @@ Result<Backlog> read_backlog(const CatalogReader& reader, const std::string& ten
 std::string DeliveryTable::make_query(std::string_view condition) {
   return fmt::format(
       "SELECT ready_time, deliveries.sequence, state, repetition_count, destination, path, handle, session_id,"
-      // A delivery can start on a restored catalog before a ground node has recovered it.
+      // The catalog can have been restored since OpenCatalog::start_query().
       " (SELECT CASE WHEN complete_history_id = get_history_id() THEN loss_epoch ELSE epoch + 1 END"
       " FROM catalog_state), {}, "
       "location FROM "

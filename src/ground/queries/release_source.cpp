@@ -164,6 +164,7 @@ Result<std::unique_ptr<OpenCatalog>> OpenCatalog::open(const CatalogAddress& add
     return error;
   }));
   catalog->store_locations = address.store_locations;
+  catalog->is_writer = access != DatabaseAccess::Read;
   // After a failure, as without write access, the next scrub finds the damage.
   catalog->stores.request_repair = [location = *address.location](const FileKey& key) {
     if (const auto database = open_database(location, DatabaseAccess::Write))
@@ -175,7 +176,14 @@ Result<std::unique_ptr<OpenCatalog>> OpenCatalog::open(const CatalogAddress& add
 }
 
 Result<CatalogReader> OpenCatalog::start_query() {
-  return get_supersession().and_then([&] { return CatalogReader::open(*database, stores, store_locations); });
+  RETURN_IF_ERROR(get_supersession());
+  ASSIGN_OR_RETURN(CatalogReader reader, CatalogReader::open(*database, stores, store_locations));
+  if (!is_writer) return reader;
+  ASSIGN_OR_RETURN(const auto rows,
+                   reader.read_rows({"SELECT 1 FROM catalog_state WHERE complete_history_id = get_history_id()"}));
+  if (!rows.empty()) return reader;
+  return make_error(ErrorCode::Unavailable, "catalog {} was restored or promoted; start a ground node to recover it",
+                    database->get_name());
 }
 
 void OpenCatalog::start_monitor(const CatalogAddress& address) {

@@ -42,7 +42,8 @@ Result<CatalogAddress> find_catalog(const ReleaseOptions& options);
 struct OpenCatalog {
   /// Fails unless the database has this version's schema.
   static Result<std::unique_ptr<OpenCatalog>> open(const CatalogAddress& address, DatabaseAccess access);
-  /// Also fails as get_supersession() does.
+  /// Also fails as get_supersession() does. With `is_writer`, it fails with Unavailable on a restored or promoted
+  /// catalog that no ground node has recovered, because that may list finished deliveries as waiting.
   Result<CatalogReader> start_query();
   /// For a command that keeps running. Starts a thread that periodically compares the catalog with the stores, because
   /// a catalog that the ground nodes have left gets no further release, and reports no error.
@@ -57,6 +58,7 @@ struct OpenCatalog {
   std::shared_ptr<Database> database;
   CatalogReader::StoreLocations store_locations;
   StoreSet stores;
+  bool is_writer = false;  ///< Only a writable SQLite connection has get_history_id().
   std::mutex check_mutex = {};
   std::map<std::string, TimePoint> check_expiry_times = {};  ///< By location.
   Result<> supersession = {};                                ///< Guarded by check_mutex.

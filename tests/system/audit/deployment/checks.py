@@ -129,8 +129,8 @@ def find_repeated_copies(facts: Facts) -> Violations:
     reopened_names = {get_name(item) for _, item in facts.statuses if format_key(item) in facts.reopened_keys}
     for name, copies in facts.copies.items():
         for first, second in zip(copies, copies[1:]):
-            is_excused = second["is_delivery"] and (facts.may_lack_backup(first) or facts.may_be_stale(second))
-            if name not in reopened_names and not is_excused:
+            is_excused = facts.may_lack_backup(first) or facts.may_be_stale(second, "two_primaries")
+            if name not in reopened_names and not (second["is_delivery"] and is_excused):
                 yield first, second
 
 

@@ -88,10 +88,13 @@ class Facts:
             copy["end"] < loss["end"] < end + 600 and self.has_rollback(loss["start"], loss["end"])
             for loss in self.select("store_removal")))
 
-    def may_be_stale(self, query: Event) -> bool:
-        """A known issue: a restored catalog or a former primary answers until a ground node has checked it."""
+    def may_be_stale(self, query: Event, kind: str = "stale_catalog") -> bool:
+        """A known issue: a restored catalog or a former primary answers until a ground node has checked it.
+
+        Deliveries refuse a restored catalog, so only an event of the `kind` "two_primaries" excuses a repeated copy.
+        """
         return any(event["start"] <= query["end"] and query["start"] <= event["end"]
-                   for event in self.select("stale_catalog"))
+                   for event in self.select(kind))
 
     def list_locations(self, key: str, end: float) -> list[str]:
         """Returns where listings have named the file in a store, if it was released before `end`."""

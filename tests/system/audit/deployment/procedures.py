@@ -322,7 +322,7 @@ class Procedures:
                 time.sleep(generator.uniform(4, 12))
             self.faults.wait_randomly(generator)
             former.kill_process()
-            for kind in "rollback", "stale_catalog":
+            for kind in "rollback", "stale_catalog", "two_primaries":
                 self.site.recorder.add_event(kind, start)
 
 
