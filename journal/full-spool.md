@@ -117,6 +117,13 @@ The check of excessive acceptances had exempted every marked file, so a spool th
 files that were removed. A removed file may end as `conflict` only if an old disk has undone its removal, and such a file must be intact
 again. An old disk suspends the comparison with the catalog only for its own node. The checker newly allows the evictions that complete an unanswered submission.
 
+## Empty files
+
+Two of 30,000 seeds, 7111340 and 7127436, accepted a file beyond the limits. I suspected the latest change to concurrent evictions, but the second seed
+also fails without it, and both files were empty. A tenant can be above its limit, because other tenants' files or a new quota lower it. Its evictable bytes then
+admitted the empty file, whose overdraft was at most its size, and only an upload with an overdraft evicts. Such a file now overdraws one byte, so it evicts
+the tenant's excess as a file of one byte does. Refusing it would have delayed an urgent empty marker while larger urgent files were accepted.
+
 ## Behavior in detail
 
 - The content is deleted without a contact. At the next one, the catalog records the name, size, satellite, time and reason, and the state becomes `evicted` or `expired`.

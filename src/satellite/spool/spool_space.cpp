@@ -55,8 +55,10 @@ Result<std::uint64_t> SpoolSpace::reserve_amount(const std::string& tenant, Amou
   }
   add_amount(tenant, amount);
   if (unclaimed_bytes == 0) return 0;
+  // Only an upload with an overdraft evicts, so an empty file of a tenant above its limit overdraws one byte.
   const std::uint64_t overdraft_bytes =
-      std::min(amount.bytes, subtract_saturating(get_charged_bytes(tenant), get_max_bytes(tenant, capacity_.bytes)));
+      std::min(std::max(amount.bytes, amount.file_count),
+               subtract_saturating(get_charged_bytes(tenant), get_max_bytes(tenant, capacity_.bytes)));
   if (overdraft_bytes == 0) return 0;
   overdrafts_[tenant] += overdraft_bytes;
   granted_overdrafts_[tenant] += overdraft_bytes;

@@ -164,6 +164,29 @@ TEST_F(EvictionTest, EvictsAlthoughAnotherTenantHasLoweredTheLimitDuringTheUploa
   EXPECT_EQ(spool->get_usage().used_bytes, 9'900'000);
 }
 
+TEST_F(EvictionTest, EmptyFileEvictsTheExcessOfATenantAboveItsLimit) {
+  fill_spool();
+  ASSERT_EQ(submit_file({"at-limit", 0, kUrgent}), "ok");
+  EXPECT_THAT(list_evicted_ids(), IsEmpty());
+  spool->set_quotas({{"acme", 7 * kMegabyte}}, {});
+  EXPECT_TRUE(start_file({"abandoned", 0, kUrgent}));
+  EXPECT_THAT(submit_file({"bulk", 0}), StartsWith("no_space"));
+  EXPECT_THAT(list_evicted_ids(), IsEmpty());
+  ASSERT_EQ(submit_file({"marker", 0, kUrgent}), "ok");
+  EXPECT_THAT(list_evicted_ids(), ElementsAre("0", "1"));
+  EXPECT_THAT(submit_file({"bulk", 1}), StartsWith("no_space"));
+}
+
+TEST_F(EvictionTest, StreamEvictsExactlyTheExcessOfATenantAboveItsLimit) {
+  fill_spool();
+  spool->set_quotas({{"acme", 8 * kMegabyte}}, {});
+  ASSERT_EQ(submit_file({"empty", 0, kUrgent, false, "acme", /*has_known_size=*/false}), "ok");
+  EXPECT_THAT(list_evicted_ids(), ElementsAre("0"));
+  spool->set_quotas({{"acme", 7 * kMegabyte}}, {});
+  ASSERT_EQ(submit_file({"stream", kMegabyte, kUrgent, false, "acme", /*has_known_size=*/false}), "ok");
+  EXPECT_THAT(list_evicted_ids(), ElementsAre("0", "1", "2"));
+}
+
 TEST_F(EvictionTest, StartEvictsNothingForACompletedFileAlthoughTheLimitIsLower) {
   fill_spool();
   ASSERT_EQ(submit_file({"alert", kMegabyte, kUrgent}), "ok");
