@@ -52,6 +52,15 @@ Two are [known issues](../docs/known-issues.md), which the checker excuses: stal
 My wrong guesses: I first took `complete_time` for the time of arrival, and my first two tests, with a long delay and a paused ground node, passed on the old code. Only loss reproduced it. I then
 excused the remaining cases as an effect of suspending the satellite, until one appeared without a suspension.
 
+## A receipt for a file that was never published
+
+Seed 7113004 of `simulate-faults` had two copies. A node died between a proposal and its rename, and an operator deleted `publishing/`. The closer rightly recorded the publication as unresolved,
+so the first guess, that the rebuild infers a publication from the absent blob, was wrong. But the repair made every unresolved file with an intact copy a release, listed at that copy, and the satellite got a receipt.
+The content was durable, but a tenant who polls its directory never got it, and no fault told anyone to read the listing.
+
+The repair now does so only if the original's store is lost, adopted, restored, or holds a damaged original. Otherwise the file stays unresolved, as with one copy, and `store resolve --as lost` has it sent again.
+The price is that two copies no longer spare the operator after a crash on NFS. Teaching the checker to accept a listed copy was rejected, because it would have hidden that silent omission.
+
 ## What the checker excuses
 
 A check is only as strict as its exceptions, which are all in `facts.py` and `checks.py`:

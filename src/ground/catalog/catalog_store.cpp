@@ -254,7 +254,9 @@ Result<> CatalogStore::check_copies(const FileRow& file, const SqlRow& row, bool
   if (!file.record.release || (!is_degraded && (file.copies.empty() || is_complete))) return {};
   const FileKey& key = file.record.key.file;
   RETURN_IF_ERROR(transactions_.run_write({make_copy_check(key)}));
-  return make_error(ErrorCode::Unavailable, "{}/{} waits for the repair of its second copy", key.tenant, key.file_id);
+  const bool is_unresolved = !is_proven && file.outcome == FileOutcome::Unresolved;
+  return make_error(ErrorCode::Unavailable, "{}/{} {}", key.tenant, key.file_id,
+                    is_unresolved ? "has an unresolved publication" : "waits for the repair of its second copy");
 }
 
 Result<CopyReport> CatalogStore::repair_copies(WallTime now) {

@@ -320,6 +320,14 @@ Duration CopyRepair::get_retry_interval(const DueFile& file) const {
   return is_routine ? get_age_interval(file.proposal.record, now_) : kMinCopyCheckInterval;
 }
 
+bool CopyRepair::has_store_loss(const DueFile& file) const {
+  const std::size_t index = file.proposal.record.store_index;
+  const StoreRow& store = state_.stores[index];
+  return file.has_damaged_original || !store.is_in_service() ||
+         (file.proposal.claim_number >> kClaimSequenceBits) < store.adoption_epoch ||
+         copy_ids_[index].value_or(file.copy_id) != file.copy_id;
+}
+
 void CopyRepair::update_rows(DueFile& file) const {
   const auto& [tenant, file_id] = file.key;
   const auto update_row = [&](const Copy& copy, const char* sql, std::initializer_list<SqlValue> values = {}) {
@@ -347,13 +355,15 @@ void CopyRepair::update_rows(DueFile& file) const {
   if (file.copies.empty() || file.is_newly_absent) return;
 
   const bool has_intact_copy = std::ranges::count(file.copies, Presence::Intact, &Copy::presence) > 0;
-  if (!file.has_original && !file.row->lacks_original) {
+  // In an intact store, a copy does not show whether the tenant has had the file, so an operator must decide.
+  const bool needs_operator = has_intact_copy && file.row->outcome == FileOutcome::Unresolved && !has_store_loss(file);
+  if (!file.has_original && !file.row->lacks_original && !needs_operator) {
     file.updates.insert(file.updates.end(),
                         {{"INSERT INTO missing_files VALUES ($1) ON CONFLICT DO NOTHING", {file.file_number}},
                          make_archive_invalidation(file.key)});
   }
   // The file is listed at its copy, which is no second publication.
-  if (!file.has_original && has_intact_copy && file.row->outcome == FileOutcome::Unresolved) {
+  if (!file.has_original && has_intact_copy && file.row->outcome == FileOutcome::Unresolved && !needs_operator) {
     file.updates.insert(
         file.updates.end(),
         {{"UPDATE files SET outcome = 'release' WHERE file_number = $1 AND outcome = 'unresolved'", {file.file_number}},

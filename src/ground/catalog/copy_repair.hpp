@@ -71,6 +71,8 @@ class CopyRepair {
   /// Fails unless the store is the fleet's, and the same copy of it as before the inspections.
   Result<> verify_stores(const DueFile& file);
   Result<> remove_objects(DueFile& file);
+  /// Returns whether the store of the original is lost or restored since the release, or has damaged it.
+  [[nodiscard]] bool has_store_loss(const DueFile& file) const;
   void update_rows(DueFile& file) const;
   [[nodiscard]] Duration get_retry_interval(const DueFile& file) const;
   /// Returns the stores that hold the content of `file` and stay in service.

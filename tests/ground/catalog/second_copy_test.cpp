@@ -177,6 +177,41 @@ TEST_P(SecondCopyTest, CopyInAFailedStoreKeepsAFileOfALostStoreFromASecondPublic
   EXPECT_TRUE(orphan_count > 0 || GetParam() != "ddd");
 }
 
+TEST(UnresolvedCopyTest, CopyDoesNotResolveAPublicationInAnIntactStore) {
+  for (const bool was_published : {false, true}) {
+    SCOPED_TRACE(fmt::format("was_published {}", was_published));
+    CatalogSite site("dd", 1);
+    require_value(site.start_process()->get_guard().set_copy_count("", 2));
+    // The node dies directly before or after its rename.
+    const auto is_running = [&] {
+      if (!was_published) return site.count_rows("claims WHERE state = 'pinned'") == 0;
+      return !*site.observer->has_path("store-0/acme/scene") && !*site.observer->has_path("store-1/acme/scene");
+    };
+    EXPECT_FALSE(kSmallFile.deliver_file(*site.start_process({is_running})));
+    EXPECT_EQ(site.take_releases(kKey, kSmallFile.release.name).size(), was_published ? 1 : 0);
+    for (const std::string directory : {"store-0/.crossflow/publishing", "store-1/.crossflow/publishing"}) {
+      if (*site.observer->has_path(directory)) remove_durably(*site.observer, directory);
+    }
+    const auto store = site.start_process();
+    WallTime now = kStartTime;
+    const auto deliver_after_repairs = [&] {
+      for (int count = 0; count < 3; ++count) {
+        std::ignore = kSmallFile.deliver_file(*store);
+        require_value(store->repair_copies(now += 8 * 24h));
+      }
+      return kSmallFile.deliver_file(*store);
+    };
+    EXPECT_THAT(describe_result(deliver_after_repairs()), HasSubstr("unresolved publication"));
+    ASSERT_EQ(site.count_rows("releases"), 0);
+    require_value(store->resolve_publication(kKey, was_published));
+    EXPECT_EQ(require_value(deliver_after_repairs()).release, kSmallFile.release);
+    EXPECT_EQ(site.count_rows("releases"), 1);
+    require_value(store->repair_copies(now += 8 * 24h));  // It removes the copy of the last repetition.
+    EXPECT_EQ(site.count_rows("copies WHERE state <> 'removed'"), was_published ? 0 : 1);
+    EXPECT_EQ(site.take_releases(kKey, kSmallFile.release.name).size(), was_published ? 0 : 1);
+  }
+}
+
 TEST_P(SecondCopyTest, RepairResumesAfterAPowerLossAtEveryOperation) {
   interrupt_at_every_operation(
       [&] { lose_store(require_value(kLargeFile.deliver_file(*store)).store_index, /*loses_catalog=*/false); },

@@ -21,5 +21,9 @@ TEST(FailingSeedTest, RefusedAttemptLeavesNoRecord) { EXPECT_TRUE(run_fault_tria
 
 TEST(FailingSeedTest, RespooledDuplicateExplainsARefusal) { EXPECT_TRUE(run_fault_trial(209991).violations.empty()); }
 
+TEST(FailingSeedTest, SecondCopyGivesNoReceiptForAnUnpublishedFile) {
+  EXPECT_TRUE(run_fault_trial(7113004).violations.empty());
+}
+
 }  // namespace
 }  // namespace crossflow
