@@ -147,6 +147,8 @@ Result<std::size_t> update_archives(Database& database, const StoreTable& locati
            // An archive omits the copy of a proposal that has not won, so it waits for that outcome.
            " AND session_id NOT IN (SELECT copies.session_id FROM claims CROSS JOIN copies WHERE copies.tenant ="
            " claims.tenant AND copies.file_id = claims.file_id AND copies.claim_number = claims.claim_number)"
+           // An orphaned copy has neither a claim nor a file, and its import prefers the archive to the entries.
+           " AND session_id NOT IN (SELECT copies.session_id FROM copies WHERE copies.state = 'orphaned')"
            " ORDER BY archive_time LIMIT $3",
            {store_index, std::max<std::int64_t>(0, encode_stored_time(now - kScrubInterval)), max_count}}));
   for (const SqlRow& row : rows) {
