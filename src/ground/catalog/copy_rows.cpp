@@ -141,7 +141,9 @@ Result<> import_orphaned_copies(Database& database, const StoreTable& locations,
       " AND NOT EXISTS (SELECT 1 FROM files WHERE {} AND files.claim_number >= copies.claim_number)"
       " AND NOT EXISTS (SELECT 1 FROM copies AS later WHERE later.tenant = copies.tenant"
       " AND later.file_id = copies.file_id AND later.claim_number > copies.claim_number)"
-      " AND NOT EXISTS (SELECT 1 FROM claims WHERE claims.tenant = copies.tenant AND claims.file_id = copies.file_id)",
+      // A revoked claim cannot win, but its row remains while its store is skipped.
+      " AND NOT EXISTS (SELECT 1 FROM claims WHERE claims.tenant = copies.tenant AND claims.file_id = copies.file_id"
+      " AND claims.state <> 'revoked')",
       std::uint64_t{1} << kClaimSequenceBits, kIsSameFile);
   const std::string condition = is_recovery ? kIsOrphan : "copies.state = 'orphaned'";
   ASSIGN_OR_RETURN(const auto sessions,
