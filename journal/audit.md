@@ -61,6 +61,16 @@ The content was durable, but a tenant who polls its directory never got it, and 
 The repair now does so only if the original's store is lost, adopted, restored, or holds a damaged original. Otherwise the file stays unresolved, as with one copy, and `store resolve --as lost` has it sent again.
 The price is that two copies no longer spare the operator after a crash on NFS. Teaching the checker to accept a listed copy was rejected, because it would have hidden that silent omission.
 
+## Two repeated publications after the loss of a store
+
+A store was lost between a file's rename and its transaction, and another store failed during that recovery. Only the second copy's record then shows the publication. `orphaned_copy_test.cpp` has both cases.
+
+- **Seed 7109315 of `simulate-faults`.** The copy's row was `orphaned`, with neither a claim nor a file. When its store returned, the session's archive preceded the import and omitted the record.
+  The import prefers an archive to the entries, found nothing, and allowed a new claim. An archive now waits for its session's orphaned copies.
+- **Found by reading the import's condition.** Any claim of the file ID prevented the import, also a revoked one whose skipped store could not close its session. The import now ignores revoked claims, which cannot win.
+
+Both tests failed before their fixes. Seeds 8300000 to 8300999 then passed.
+
 ## What the checker excuses
 
 A check is only as strict as its exceptions, which are all in `facts.py` and `checks.py`:
