@@ -145,3 +145,9 @@ It is a known issue, whose test needs [only eight satellites](audit-reading.md#a
    A real ground node runs the same code, so these are candidates for its 7.4 s/GB. Only a count that each merged head repeated is removed.
 6. Run `tenfold_saturated` for minutes, with the ground's memory and scratch space scaled, and find which stores queue.
 7. Repeat the real runs' models without the stores' artefact, and add loss between hosts and [stalls](late-polls.md) as scenario keys.
+
+## Why `source_rate_mbps` has no default
+
+It first defaulted to 1,500 for each core. A review on real processes showed that this lowers a share that the satellite could have reached: with one core, 1.4 Gbit/s instead of 2.3.
+A default must not narrow promise 4, and the count of cores is only a guess at their speed. So the operator states the rate, as the tenfold scenarios do. Without it, their efficiency was 0.70,
+before [usable rates](usable-rates.md) existed. The two have not been compared since.

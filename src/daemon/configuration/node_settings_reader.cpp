@@ -5,21 +5,10 @@
 #include "base/crypto/x509_credentials.hpp"
 #include "base/naming/names.hpp"
 #include "base/wire/symbol_batch.hpp"
-#include "daemon/runtime/resource_limits.hpp"
 #include "mesh/link/link_types.hpp"
 
 namespace crossflow {
 namespace {
-
-/// Returns zero if the ports are the lower limit.
-Rate get_default_source_rate(const NodeSettings& settings) {
-  // A Zen 3 core accepts, encrypts and sends 2.5 Gbit/s. The rest is for relaying (journal/simulated-processors.md).
-  constexpr Rate kRatePerCore = 1500_mbps;
-  const Rate source_rate = static_cast<double>(count_usable_cores()) * kRatePerCore;
-  Rate port_rate;
-  for (const PortSettings& port : settings.ports) port_rate += port.send_rate;
-  return source_rate < port_rate ? source_rate : Rate();
-}
 
 void read_contacts(ConfigurationTable& root, WallTime time_origin, NodeSettings& settings) {
   PortIntervals intervals;
@@ -91,7 +80,7 @@ void read_node_settings(ConfigurationTable& root, WallTime time_origin, NodeSett
   settings.spool_bytes = root.get_integer("spool_bytes", 0).value_or(settings.spool_bytes);
   settings.relay_buffer_bytes = root.get_integer("relay_buffer_bytes", 64 << 10, std::uint64_t{1} << 40)
                                     .value_or(get_default_relay_buffer_bytes(settings));
-  settings.source_rate = root.get_rate("source_rate_mbps").value_or(get_default_source_rate(settings));
+  settings.source_rate = root.get_rate("source_rate_mbps").value_or(Rate());
   settings.max_assembly_bytes = root.get_integer("assembly_bytes", 1 << 20).value_or(settings.max_assembly_bytes);
   settings.max_store_queue_bytes = root.get_integer("store_queue_bytes", 0);
   settings.express_file_bytes = root.get_integer("express_file_bytes", 0).value_or(settings.express_file_bytes);

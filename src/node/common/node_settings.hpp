@@ -63,7 +63,9 @@ struct NodeSettings {
   /// The driver may delay any wake time or received datagram until the next multiple of this interval.
   Duration poll_interval = 1ms;
   ByteCount relay_buffer_bytes = 128 << 20;
-  /// What rounds may grant to all flows of a satellite together. Zero is unlimited.
+  /// What rounds may grant to all flows of a satellite together. Zero is unlimited, and the default, because a limit
+  /// also lowers shares. Set it if the links are faster than the processor: that raised the efficiency of such a fleet
+  /// from 0.70 to 0.94 (journal/simulated-processors.md).
   Rate source_rate;
   ByteCount spool_bytes = 512'000'000'000;
   ByteCount express_file_bytes = 10'000'000;
