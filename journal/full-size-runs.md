@@ -427,3 +427,274 @@ One machine cannot carry 35 Gbit/s over six hops. The last runs took 82 CPU s fo
 and 156 on the ground, more than 32 ground hosts have. So the higher loads use 48 of the machines for the ground. Their arrivals end earlier, because 600 GB do not fit the disks.
 
 **The second cluster's questions.** Do shared store checks, unlocked segment records, earlier receipt queries and planning around slow sources meet the targets on new seeds? Which of 17, 26 and 35 Gbit/s keeps promise 4?
+
+## The runs at a higher load
+
+Cluster J ran 62fcf8d with tracing and the earlier receipt query (change 3), and arrivals of 50 and 67 s. Those were too short for a window of 60 s at 35 Gbit/s. The disks hold arrivals of 100 s after all, so cluster K has them.
+K ran 00162c7 on seeds that nobody had traced. Promises 1, 2, 3 and 5 held in every run.
+
+| Run | Cluster | Load, Gbit/s | Seed | Efficiency | Worst share | Small p99, s | Last receipt, s; over the simulator's | Ground's CPU s/GB |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 21 | J | 35 | 11351 | 0.821 | No window | 4.0 | 110; 1.69 | 7.7 |
+| 22 | J | 26 | 11351 | 0.872 | 0.712 | 8.0 | 106; 1.21 | 8.7 |
+| 23 | K | 17 | 20483 | 0.941 | 0.897 | 1.2 | 149; 1.006 | 5.4 |
+| 24 | K | 17 | 57119 | 0.945 | 0.895 | 1.1 | 129; 1.009 | 5.5 |
+| 25 | K | 17 | 86243 | 0.941 | 0.775 | 1.4 | 133; 1.066 | 5.6 |
+| 26, with faults | K | 17 | 57119 | 0.939 | 0.881 | 2.2 | 130; 1.017 | 5.3 |
+| 27, a541ae8 | K | 17 | 20483 | 0.846 | 0.678 | 15 | 198; 1.34 | 7.6 |
+| 28 | K | 26 | 39671 | 0.917 | 0.799 | 3.3 | 143; 1.07 | 5.8 |
+| 29 | K | 35 | 39671 | 0.853 | 0.612 | 3.0 | 145; 1.31 | 5.4 |
+| 30, a541ae8 | K | 35 | 39671 | 0.568 | 0.499 | 11 | 7 files open at 210 | 9.9 |
+
+The simulator's references are of 0cbdb5b. The highest load at which runs kept promise 4 is 17 Gbit/s; 26 missed it by 0.001, and no load between them was run.
+
+### What changed
+
+The clusters and seeds differ, and changes 1, 2 and 4 ran together, so the fleet shows only their sum.
+
+| Change | Its own evidence |
+| --- | --- |
+| 1. [Shared store checks, and segment records outside the lock](shared-store-checks.md) | On one machine: a fifth of the S3 requests, and 38,000 records a second instead of 600 |
+| 2. State for each port, history heads and sets of ground nodes are contiguous | A profile of run 21 had a fifth of a ground node's time in walks of `std::map`. A simulation with 48 ground nodes takes 33 CPU s instead of 60, on a busy machine and with other changes between the two builds |
+| 3. A small file asks for its receipt every 400 ms | In runs 17 to 19, about half of the slowest small files had waited 1.5 to 4 s after their release. A lost receipt was requested only after half of the repair timeout, which the satellite's large files had raised. Now the p99 from the last byte to the receipt is 1.0 s in run 23 |
+| 4. [Planning around slow sources and links](usable-rates.md), and [small files of a backlogged tenant](hard-traffic.md) | Simulated there |
+| 5. The placement also evens out the nodes' own CPU time | Only runs 21 to 30 have it, so a part of their gain can be the testbed's. Run 27 shares it |
+
+**A wrong guess.** The profile named `subtract_known_stores`, so the heads were made contiguous first. That gained 3% of the simulation. The callers showed the rest: five components each walked a map of 88 neighbors in every step.
+
+### What stands in the way
+
+**The machines' network.** On cluster J, with nothing else running, all 128 machines sent UDP with `iperf3` for 5 s, in datagrams of 59,000 bytes:
+
+| Each machine sends | Loss in percent: median | Mean | 90th percentile |
+| --- | --- | --- | --- |
+| 1 Gbit/s to one other | 2.9 | 10.2 | 39 |
+| 2 Gbit/s to one other | 20 | 28 | 71 |
+| 1 Gbit/s, divided among four | 0 | 1.1 | 0 |
+| 2 Gbit/s, among four | 0 | 5.1 | 17 |
+| 3 Gbit/s, among four | 3.9 | 16 | 50 |
+
+A tenth of the pairs thus carry less than 0.6 Gbit/s, while one crosslink has 0.675 or 0.9, and the score counts all of it. The hosts whose links had the lowest estimates in runs 21 and 22, numbers 102, 104, 125 and 126, lost 24 to 65% of 1 Gbit/s in this test.
+In run 21, busy crosslinks within a host were estimated at 0.95 of their capacity, and those between hosts at 0.77, with a tenth below 0.30. The virtual network also takes 33 of the 71 CPU s for each decoded GB in run 29, where the ground nodes take 5.4.
+Cluster K's network was not measured.
+
+**Run 25's share** is not the machines' doing: the hosts of that tenant's two largest files lost under 3% of their CPU time. Its backlogs lasted seconds, and its share was often all that one satellite's four links carry.
+It got 0.65 to 0.85 of that in most intervals of 5 s. This resembles the known issue of short backlogs, but was not traced further.
+
+**A hop** costs 3.2 CPU s/GB at 17 Gbit/s and 2.5 at 35, against 2.9 and 2.6 for a541ae8 with polls of 5 ms. In a satellite host's profile, no function has over 7% of the nodes' time; [the cost is mostly per step](simulated-processors.md).
+
+## Run 23: no fault
+
+| Where the time goes | full_size |
+| --- | --- |
+| Files with a receipt | 3272 of 3272 (310 GB) |
+| Efficiency | 0.941 |
+| Worst share ratio | 0.897 |
+| Decoded; released | 17.1 Gbit/s; 15.5 Gbit/s |
+| Small file, from submission to receipt: median; p99, s | 0.38; 1.19 |
+| Last receipt, s | 149.1 |
+| Limit: all stations receive at their capacity, net of loss, s | 135.8 |
+| Downlinks busy until second 134 | 98.8% |
+| Ground nodes waiting for a store until second 134 | 6.0% |
+| Backhaul packets lost | 0.7% |
+| Packets that the real network lost: all; those to ground nodes | 0.3%; 0.7% |
+| Datagrams that the ground nodes' full sockets dropped | 0 |
+| Hops of a packet | 7.2 |
+
+| Of the 263 satellites with files, the last file was | Half, s | 90% | Last |
+| --- | --- | --- | --- |
+| Accepted | 78.8 | 98.4 | 100.8 |
+| Decoded | 89.5 | 132.4 | 148.8 |
+| Acknowledged | 90.6 | 133.7 | 149.1 |
+
+| Median; p99, s | Up to 10 MB | Up to 1 GB | Larger |
+| --- | --- | --- | --- |
+| Submission to acceptance | 0.01; 0.09 | 0.00; 1.17 | 4.12; 13.69 |
+| Submission to the first decoded byte | 0.06; 0.18 | 9.65; 80.86 | 12.49; 93.04 |
+| First to last byte | 0.06; 0.38 | 2.63; 64.54 | 41.86; 118.40 |
+| Last byte to the receipt | 0.23; 0.96 | 0.57; 2.62 | 1.04; 19.10 |
+| Submission to the receipt | 0.38; 1.19 | 21.01; 93.98 | 72.37; 132.82 |
+
+| Percent of the cores until second 134: mean (highest, on host) | Hosts without ground nodes | Hosts with them | CPU s for each decoded GB |
+| --- | --- | --- | --- |
+| (disk busy) | 2.5 (9.6, 70) | 4.2 (8.5, 11) |  |
+| ground |  | 9.2 (13.0, 30) | 5.40 |
+| idle | 70.6 (88.5, 111) | 44.1 (63.6, 2) |  |
+| idle, waiting for a disk | 0.3 (1.2, 70) | 0.4 (0.8, 0) |  |
+| launcher | 1.5 (5.5, 60) | 0.7 (0.9, 11) | 3.15 |
+| minio |  | 15.4 (21.6, 13) | 9.06 |
+| other programs and interrupts | 9.2 (24.3, 66) | 26.5 (32.0, 20) | 31.96 |
+| postgres | 0.2 (21.4, 127) |  | 0.40 |
+| satellite | 12.9 (26.9, 119) |  | 22.97 |
+| station | 1.9 (8.1, 71) |  | 3.46 |
+| taken by the hypervisor | 3.3 (38.5, 125) | 3.7 (40.6, 11) | 8.08 |
+
+| The last files | Satellite | Size | Submitted, s | First byte | Last byte | Receipt |
+| --- | --- | --- | --- | --- | --- | --- |
+| row-263 | sat-0296 | 3.30 GB | 21.4 | 90.1 | 148.8 | 149.1 |
+| row-605 | sat-0384 | 1.39 GB | 46.1 | 97.2 | 148.2 | 148.4 |
+| row-694 | sat-0585 | 3.50 GB | 52.4 | 68.2 | 147.6 | 148.2 |
+| row-531 | sat-0385 | 1.95 GB | 40.2 | 104.8 | 146.9 | 148.2 |
+| row-849 | sat-0528 | 4.14 GB | 65.9 | 69.6 | 145.8 | 147.0 |
+
+## Run 26: with faults
+
+| Where the time goes | full_size |
+| --- | --- |
+| Files with a receipt | 3272 of 3272 (277 GB) |
+| Efficiency | 0.939 |
+| Worst share ratio | 0.881 |
+| Decoded; released | 17.5 Gbit/s; 15.4 Gbit/s |
+| Small file, from submission to receipt: median; p99, s | 0.42; 2.22 |
+| Last receipt, s | 129.8 |
+| Limit: all stations receive at their capacity, net of loss, s | 119.1 |
+| Downlinks busy until second 124 | 98.3% |
+| Ground nodes waiting for a store until second 124 | 3.6% |
+| Backhaul packets lost | 1.2% |
+| Packets that the real network lost: all; those to ground nodes | 0.4%; 1.2% |
+| Datagrams that the ground nodes' full sockets dropped | 0 |
+| Hops of a packet | 6.7 |
+
+| Of the 278 satellites with files, the last file was | Half, s | 90% | Last |
+| --- | --- | --- | --- |
+| Accepted | 75.4 | 97.8 | 100.5 |
+| Decoded | 83.5 | 121.0 | 129.6 |
+| Acknowledged | 84.0 | 123.5 | 129.8 |
+
+| Median; p99, s | Up to 10 MB | Up to 1 GB | Larger |
+| --- | --- | --- | --- |
+| Submission to acceptance | 0.01; 0.09 | 0.00; 1.51 | 4.28; 12.39 |
+| Submission to the first decoded byte | 0.06; 0.21 | 9.34; 65.83 | 3.15; 89.13 |
+| First to last byte | 0.07; 0.58 | 2.59; 54.72 | 34.83; 116.19 |
+| Last byte to the receipt | 0.26; 1.52 | 0.57; 3.54 | 1.00; 2.33 |
+| Submission to the receipt | 0.42; 2.22 | 20.08; 81.51 | 47.76; 120.25 |
+
+| Percent of the cores until second 124: mean (highest, on host) | Hosts without ground nodes | Hosts with them | CPU s for each decoded GB |
+| --- | --- | --- | --- |
+| (disk busy) | 2.9 (11.6, 48) | 5.1 (8.0, 0) |  |
+| ground |  | 9.2 (11.8, 26) | 5.34 |
+| idle | 69.9 (88.2, 49) | 43.4 (58.6, 23) |  |
+| idle, waiting for a disk | 0.3 (1.4, 48) | 0.5 (0.6, 15) |  |
+| launcher | 1.6 (5.4, 66) | 0.6 (0.8, 27) | 3.10 |
+| minio |  | 13.8 (20.8, 11) | 8.01 |
+| other programs and interrupts | 8.7 (22.0, 66) | 28.0 (81.6, 0) | 31.61 |
+| postgres | 0.2 (21.8, 127) |  | 0.40 |
+| satellite | 12.7 (30.5, 66) |  | 22.24 |
+| station | 2.0 (7.5, 38) |  | 3.46 |
+| taken by the hypervisor | 4.6 (48.1, 65) | 4.5 (32.3, 27) | 10.66 |
+
+| The last files | Satellite | Size | Submitted, s | First byte | Last byte | Receipt |
+| --- | --- | --- | --- | --- | --- | --- |
+| row-924 | sat-0507 | 1.06 GB | 73.0 | 106.9 | 129.6 | 129.8 |
+| row-375 | sat-0227 | 1.01 GB | 30.8 | 119.9 | 129.5 | 129.7 |
+| row-1083 | sat-0511 | 3.17 GB | 84.7 | 88.0 | 127.3 | 129.1 |
+| row-866 | sat-0342 | 1.29 GB | 68.8 | 116.4 | 127.7 | 129.0 |
+| row-162 | sat-0164 | 444 MB | 12.7 | 58.6 | 127.4 | 128.9 |
+
+## Run 28: 26 Gbit/s
+
+| Where the time goes | full_size_26g |
+| --- | --- |
+| Files with a receipt | 3908 of 3908 (428 GB) |
+| Efficiency | 0.917 |
+| Worst share ratio | 0.799 |
+| Decoded; released | 25.3 Gbit/s; 22.7 Gbit/s |
+| Small file, from submission to receipt: median; p99, s | 0.54; 3.26 |
+| Last receipt, s | 142.7 |
+| Limit: all stations receive at their capacity, net of loss, s | 124.3 |
+| Downlinks busy until second 129 | 95.6% |
+| Ground nodes waiting for a store until second 129 | 14.1% |
+| Backhaul packets lost | 1.4% |
+| Packets that the real network lost: all; those to ground nodes | 1.0%; 1.4% |
+| Datagrams that the ground nodes' full sockets dropped | 0 |
+| Hops of a packet | 6.9 |
+
+| Of the 329 satellites with files, the last file was | Half, s | 90% | Last |
+| --- | --- | --- | --- |
+| Accepted | 77.7 | 98.6 | 136.1 |
+| Decoded | 87.7 | 128.7 | 141.3 |
+| Acknowledged | 88.4 | 129.3 | 142.7 |
+
+| Median; p99, s | Up to 10 MB | Up to 1 GB | Larger |
+| --- | --- | --- | --- |
+| Submission to acceptance | 0.02; 0.11 | 0.00; 2.08 | 8.08; 39.28 |
+| Submission to the first decoded byte | 0.08; 0.28 | 4.36; 103.10 | 0.84; 103.60 |
+| First to last byte | 0.06; 0.56 | 3.12; 70.93 | 23.09; 96.90 |
+| Last byte to the receipt | 0.34; 3.01 | 1.28; 5.56 | 1.58; 7.84 |
+| Submission to the receipt | 0.54; 3.26 | 16.35; 109.44 | 33.10; 127.83 |
+
+| Percent of the cores until second 130: mean (highest, on host) | Hosts without ground nodes | Hosts with them | CPU s for each decoded GB |
+| --- | --- | --- | --- |
+| (disk busy) | 4.2 (15.5, 66) | 4.4 (9.7, 14) |  |
+| ground |  | 9.5 (12.6, 33) | 5.80 |
+| idle | 52.7 (79.7, 49) | 45.5 (62.0, 43) |  |
+| idle, waiting for a disk | 0.4 (0.8, 66) | 0.4 (0.8, 0) |  |
+| launcher | 2.6 (6.0, 100) | 0.6 (0.9, 14) | 3.09 |
+| minio |  | 14.6 (23.4, 3) | 8.89 |
+| other programs and interrupts | 17.1 (29.7, 66) | 26.0 (32.6, 3) | 33.28 |
+| postgres | 0.4 (34.2, 127) |  | 0.44 |
+| satellite | 19.1 (39.5, 51) |  | 19.50 |
+| station | 3.1 (13.8, 82) |  | 3.13 |
+| taken by the hypervisor | 4.6 (52.7, 125) | 3.4 (17.1, 14) | 6.79 |
+
+| The last files | Satellite | Size | Submitted, s | First byte | Last byte | Receipt |
+| --- | --- | --- | --- | --- | --- | --- |
+| row-1206 | sat-0160 | 2.82 GB | 62.7 | 73.4 | 138.2 | 142.7 |
+| row-901 | sat-0097 | 4.00 GB | 47.9 | 63.6 | 139.5 | 141.6 |
+| row-1667 | sat-0068 | 1.91 GB | 87.0 | 120.6 | 141.3 | 141.5 |
+| row-1601 | sat-0387 | 3.81 GB | 83.8 | 107.6 | 138.0 | 140.6 |
+| row-1683 | sat-0304 | 1.33 GB | 88.2 | 102.0 | 139.1 | 140.2 |
+
+## Run 29: 35 Gbit/s
+
+| Where the time goes | full_size_35g |
+| --- | --- |
+| Files with a receipt | 4544 of 4544 (469 GB) |
+| Efficiency | 0.853 |
+| Worst share ratio | 0.612 |
+| Decoded; released | 31.3 Gbit/s; 28.8 Gbit/s |
+| Small file, from submission to receipt: median; p99, s | 0.71; 3.02 |
+| Last receipt, s | 144.9 |
+| Limit: all stations receive at their capacity, net of loss, s | 102.2 |
+| Downlinks busy until second 110 | 90.2% |
+| Ground nodes waiting for a store until second 110 | 14.6% |
+| Backhaul packets lost | 2.5% |
+| Packets that the real network lost: all; those to ground nodes | 2.3%; 2.5% |
+| Datagrams that the ground nodes' full sockets dropped | 0 |
+| Hops of a packet | 7.1 |
+
+| Of the 411 satellites with files, the last file was | Half, s | 90% | Last |
+| --- | --- | --- | --- |
+| Accepted | 74.0 | 98.4 | 110.4 |
+| Decoded | 77.1 | 107.4 | 142.1 |
+| Acknowledged | 78.6 | 109.9 | 144.9 |
+
+| Median; p99, s | Up to 10 MB | Up to 1 GB | Larger |
+| --- | --- | --- | --- |
+| Submission to acceptance | 0.02; 0.13 | 0.00; 2.79 | 8.35; 27.08 |
+| Submission to the first decoded byte | 0.10; 0.43 | 2.67; 64.36 | 0.92; 84.82 |
+| First to last byte | 0.09; 1.67 | 4.02; 45.03 | 19.88; 109.29 |
+| Last byte to the receipt | 0.42; 2.21 | 1.67; 4.74 | 2.86; 19.61 |
+| Submission to the receipt | 0.71; 3.02 | 12.17; 80.77 | 26.53; 120.08 |
+
+| Percent of the cores until second 110: mean (highest, on host) | Hosts without ground nodes | Hosts with them | CPU s for each decoded GB |
+| --- | --- | --- | --- |
+| (disk busy) | 5.6 (14.0, 109) | 5.8 (11.5, 0) |  |
+| ground |  | 11.2 (15.0, 14) | 5.41 |
+| idle | 43.0 (65.2, 49) | 35.5 (59.1, 24) |  |
+| idle, waiting for a disk | 0.4 (1.4, 69) | 0.4 (0.9, 0) |  |
+| launcher | 3.3 (7.9, 73) | 0.7 (1.0, 14) | 3.01 |
+| minio |  | 17.4 (25.7, 0) | 8.45 |
+| other programs and interrupts | 22.9 (36.0, 66) | 29.9 (35.6, 46) | 33.16 |
+| postgres | 0.4 (34.3, 127) |  | 0.35 |
+| satellite | 22.0 (35.6, 103) |  | 17.97 |
+| station | 3.3 (15.9, 70) |  | 2.69 |
+| taken by the hypervisor | 4.7 (21.4, 65) | 5.0 (27.9, 26) | 6.22 |
+
+| The last files | Satellite | Size | Submitted, s | First byte | Last byte | Receipt |
+| --- | --- | --- | --- | --- | --- | --- |
+| row-1375 | sat-0072 | 4.95 GB | 54.1 | 120.0 | 142.1 | 144.9 |
+| row-1894 | sat-0099 | 4.76 GB | 74.4 | 113.5 | 135.1 | 135.5 |
+| row-1940 | sat-0186 | 4.45 GB | 76.1 | 77.5 | 128.8 | 129.4 |
+| row-435 | sat-0398 | 4.88 GB | 16.8 | 24.1 | 120.1 | 127.4 |
+| row-1648 | sat-0186 | 272 MB | 64.3 | 89.8 | 126.7 | 126.9 |

@@ -24,7 +24,7 @@ run_thread_sanitizer() {
   build/tsan/daemon_udp_tests || exit_code=1
   # Enough traffic to start the lanes.
   "$PYTHON" benchmarks/node/chain_rates.py --cases direct --file-bytes 30000000 || exit_code=1
-  "$PYTHON" -m pytest tests/system/test_{api,client,fleet_policy,promise_audit,watch}.py \
+  "$PYTHON" -m pytest --numprocesses $(((job_count + 1) / 2)) tests/system/test_{api,client,fleet_policy,promise_audit,watch}.py \
     tests/system/test_emulate.py::test_files_are_released_once_although_every_role_is_killed || exit_code=1
   if compgen -G "$directory/report.*"; then
     cat "$directory"/report.* >&2
