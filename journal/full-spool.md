@@ -124,6 +124,12 @@ also fails without it, and both files were empty. A tenant can be above its limi
 admitted the empty file, whose overdraft was at most its size, and only an upload with an overdraft evicts. Such a file now overdraws one byte, so it evicts
 the tenant's excess as a file of one byte does. Refusing it would have delayed an urgent empty marker while larger urgent files were accepted.
 
+## An eviction that the disk hides
+
+Seed 7125204 was a false alarm. A file's acknowledgement was in the index, but its sync had failed, so the running spool still held the file, and rightly evicted it
+for an urgent one. The checker reads a snapshot of the disk, which showed the acknowledgement until 12.12 s. It judged the eviction only then, 40 ms after the urgent
+file's submission had ended. It now applies the same rule in the step in which the running spool first shows such an eviction. Only the disk still exempts a file from the check for loss.
+
 ## Behavior in detail
 
 - The content is deleted without a contact. At the next one, the catalog records the name, size, satellite, time and reason, and the state becomes `evicted` or `expired`.
@@ -137,7 +143,6 @@ the tenant's excess as a file of one byte does. Refusing it would have delayed a
 ## What remains
 
 1. The removal trial has no lost store or catalog, and no reserves. Its checker does not require that an eviction was necessary; `EvictionTest` does.
-   It has one known false alarm (seed 603394, if the trial is run for it): an acknowledgement whose sync has failed hides a valid eviction, which is then judged too late.
 2. An eviction frees only bytes. Its record counts against the limits of files and memory until the ground confirms it.
 3. A watch's marker is sent even if its files were evicted. `MarkerDependencies` knows only a hash of the marker's directory, which is enough to delay
    a marker but not to delete one. The rest of a product stays too; evicting whole products would waste less downlink.

@@ -1,5 +1,6 @@
 #include "testbed/simulator/removal_auditor.hpp"
 
+#include "node/satellite/satellite_node.hpp"
 #include "testbed/run_record/promise_checker.hpp"
 #include "testbed/simulated_catalog/simulated_catalog.hpp"
 
@@ -31,11 +32,25 @@ void RemovalAuditor::undo_removals(NodeIndex node, const SpooledCopies& copies) 
   }
 }
 
-void RemovalAuditor::audit_copies(const SpooledCopies& copies, const SimulatedClient& client, TimePoint now) {
+void RemovalAuditor::judge_hidden_evictions(const SpooledCopies& copies, SimulatedHost& host, TimePoint now) {
+  SatelliteNode* const satellite = host.get_satellite();
+  if (satellite == nullptr) return;
+  const auto records = satellite->get_spool().list_records({.states = {SpoolState::Cancelling}});
+  if (!records) return;
+  for (const SpoolRecord& record : *records) {
+    const std::optional<RowIndex> row = environment_.scenario.find_row(record.key.tenant, record.key.file_id);
+    if (row && record.status.reason == CancellationReason::Evicted && !copies.contains(*row) && !is_removed(*row))
+      hidden_eviction_verdicts_.try_emplace(*row, may_evict(*row, copies, host.get_client(), now));
+  }
+}
+
+void RemovalAuditor::audit_copies(const SpooledCopies& copies, SimulatedHost& host, TimePoint now) {
+  judge_hidden_evictions(copies, host, now);
   for (const auto& [row, state] : copies) {
+    const auto verdict = hidden_eviction_verdicts_.extract(row);
     if (state < CopyState::Evicted || !removed_rows_.insert(row).second) continue;
     environment_.recorder.record_removal(row);
-    if (state == CopyState::Evicted && !may_evict(row, copies, client, now))
+    if (state == CopyState::Evicted && !(verdict ? verdict.mapped() : may_evict(row, copies, host.get_client(), now)))
       report_violation(row, "is evicted, but is not evictable for any file that is being submitted", now);
     if (state == CopyState::Expired && !may_expire(row, now))
       report_violation(row, "is expired, but has not reached an expiry", now);

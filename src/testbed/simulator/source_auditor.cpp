@@ -43,7 +43,7 @@ void SourceAuditor::audit_spool(NodeIndex node, bool compares_content, TimePoint
   });
   if (rows.empty() && !has_removal_terms_) return;
   const SpooledCopies copies = list_copies(node, compares_content);
-  removals_.audit_copies(copies, constellation_.get_hosts()[node].get_client(), now);
+  removals_.audit_copies(copies, constellation_.get_hosts()[node], now);
   std::erase_if(rows, [&](RowIndex row) {
     if (removals_.is_removed(row)) return true;
     const auto copy = copies.find(row);

@@ -17,6 +17,10 @@ TEST(FailingSeedTest, FailedDuplicateWriteLeavesTheReleaseDurable) {
 
 TEST(FailingSeedTest, QueuedFilesLeaveAfterTheLastFault) { EXPECT_TRUE(run_fault_trial(421116).violations.empty()); }
 
+TEST(FailingSeedTest, EvictionBehindAnUnsyncedAcknowledgementIsJudgedInItsOwnStep) {
+  EXPECT_TRUE(run_fault_trial(7125204).violations.empty());
+}
+
 TEST(FailingSeedTest, RefusedAttemptLeavesNoRecord) { EXPECT_TRUE(run_fault_trial(714862).violations.empty()); }
 
 TEST(FailingSeedTest, RespooledDuplicateExplainsARefusal) { EXPECT_TRUE(run_fault_trial(209991).violations.empty()); }
