@@ -71,6 +71,28 @@ Delivery from S3 to a bucket moved 1,259 files a second, with eight requests eac
 Those are the costs without `syncfs` above. The runs followed a build without a `sync`, and such machines keep dirty pages for ten minutes, so the limit of 256 MiB probably ruled `syncfs` out, also in the table's first run.
 They do not replace the figure of 4,558, but show what other programs' dirty pages can cost.
 
+## The repetition on 9ee00ea5
+
+Idle Zen 3, with `sync` before each run on the disk. The commits alternate, the older one first.
+
+| | 0cbdb5b5 | 9ee00ea5 |
+| --- | --- | --- |
+| `small_files` on the disk, a second; ground CPU, s | 4,599, 3,915, 4,330; 15, 20, 19 | 3,345, 3,604, 3,474; 27, 26, 26 |
+| On tmpfs | 8,071, 6,968, 7,685; 6.7, 7.0, 6.7 | 7,395, 8,158, 7,687; 6.7, 6.4, 6.8 |
+| One file, huge pages, Gbit/s | 10.3, 10.4, 10.4 | 10.4, 10.5, 9.9 |
+| Eight files of 500 MB | 12.5, 13.4, 13.5 | 13.5, 13.0, 14.3 |
+
+The default `source_rate_mbps` does not apply here, because 32 cores allow more than the link carries.
+
+**The file system binds small files, at both ends.** The intake alone (`small_intake`, one run each) accepts 4,121 a second on the disk and 8,415 on tmpfs, so the spool's disk alone rules out 6,000.
+The ground takes four times as much CPU time on the disk. In a profiled run (3,966 a second, 20 s), its workers' top functions spin on kernel locks (`osq_lock`, `rwsem_spin_on_owner`) or search for an inode (`find_get_block_common`, `recently_deleted`).
+
+The newer commit is a fifth slower on the disk only. Its cause is not known. Beside the filling of a large catalog, a fourth consecutive run of 8f3945e8 gave 2,720, with 31 s.
+
+**Ten million releases** on 8f3945e8, idle, with the same eviction in place of a memory limit. Filling and indexing took 342 s, so 30 million did not fit the time.
+The empty catalog gave 5,952, 5,404 and 5,206 files a second, and the full one 3,192, 3,063 and 2,982: 0.54, 0.57 and 0.57. The ground's CPU time was equal, at 16 to 19 s.
+A page of one satellite took 0.23 to 0.25 s, one of tenant, satellite and band 0.58 to 0.73 s, and the others under 0.07 s. The target remains unproven at 30 million.
+
 ## What remains
 
 1. **Small files on a disk.** Measure ext4 with a journal and XFS on an idle machine first. Then try several staging directories for each tenant, which removes one of the two locks, and 128 connections.
