@@ -87,7 +87,8 @@ The default `source_rate_mbps` does not apply here, because 32 cores allow more 
 **The file system binds small files, at both ends.** The intake alone (`small_intake`, one run each) accepts 4,121 a second on the disk and 8,415 on tmpfs, so the spool's disk alone rules out 6,000.
 The ground takes four times as much CPU time on the disk. In a profiled run (3,966 a second, 20 s), its workers' top functions spin on kernel locks (`osq_lock`, `rwsem_spin_on_owner`) or search for an inode (`find_get_block_common`, `recently_deleted`).
 
-The newer commit is a fifth slower on the disk only. Its cause is not known. Beside the filling of a large catalog, a fourth consecutive run of 8f3945e8 gave 2,720, with 31 s.
+With the newer commit first, on another idle guest, it gave 3,928, 2,901 and 3,131, and the older one 3,373, 3,700 and 3,340. The medians of six are 3,410 and 3,808, and the first run on each guest was its fastest.
+The ranges overlap, so a loss of a tenth is neither shown nor excluded. For 3,000 files, 0cbdb5b5 and 8f3945e8 make about as many `mkdir`, `renameat2` and `openat` calls, but 8,465 and 12,199 of `unlinkat`. Beside the filling of a large catalog, a fourth consecutive run of 8f3945e8 gave 2,720, with 31 s.
 
 **Ten million releases** on 8f3945e8, idle, with the same eviction in place of a memory limit. Filling and indexing took 342 s, so 30 million did not fit the time.
 The empty catalog gave 5,952, 5,404 and 5,206 files a second, and the full one 3,192, 3,063 and 2,982: 0.54, 0.57 and 0.57. The ground's CPU time was equal, at 16 to 19 s.
