@@ -99,11 +99,24 @@ Their faults were 321 kills, 156 terminations, 143 pauses, 141 slowdowns, 119 cu
 
 With `--faults fail_over` alone, a new file had its receipt 0.5 to 3.6 s after each of 11 promotions (polled every 0.5 s). Beside other faults it took up to 12 s.
 
+## The repetition on the final code
+
+| Check | Code | Result |
+| --- | --- | --- |
+| The audit, seeds 1001 to 1004 | Before the last three fixes | 4 of 4 passed |
+| The audit, seeds 1005 to 1008 | 1a35f4f6, whose `src` is final | 4 of 4 passed |
+| 30,000 fault seeds from 7100001 | edc3ed99 | 5 failed: four by three bugs of the product, and one by the checker. All five are fixed |
+| 30,000 fault seeds from 9100001 | 1a35f4f6 | **2 failed,** neither with a loss. Both are known issues, and neither is traced |
+| ThreadSanitizer | 62fcf8dd | A ground node's detached threads still used OpenSSL while the exit handlers freed it. They are now joined |
+
+Seed 9109966 leaves the second copy of a taken file, and also fails on edc3ed99. In seed 9123424, a store command fails six times. That seed passes without the two fixes for orphaned copies and the one for empty files,
+so one of them has caused it or has only shifted its schedule. About one seed in 9,000 thus found something, which 12,000 seeds had not shown.
+
 ## What remains
 
 1. **A store that is slower than its load for minutes.** With a quarter of a core, MinIO still had 2,500 requests in progress, one for each waiting thread. `store retire --lost` and `store adopt` then took 3 minutes or more,
    which is a known issue: each starts an epoch, whose recovery visits every store. The number of jobs for a bucket should follow its latency, as that of large writes does. Beyond the shared limit, a batch also sends one request at a time; that cost is unmeasured.
 2. **`store adopt` reads every store's whole journal,** and took 6 to 130 s here, for a few thousand releases.
 3. **A restored catalog answers queries until a node checks it,** because read-only SQLite connections have no history ID. Deliveries wait, except after a rollback in place and on a former primary, which both keep that ID.
-   `has_later_backup` would detect the rollback, but needs a timeout, so that a hung store delays no delivery from the others. The audit has not run since deliveries wait.
+   `has_later_backup` would detect the rollback, but needs a timeout, so that a hung store delays no delivery from the others.
 4. The audit cuts no power, delays no packet, hangs no directory store, damages no byte and restores no bucket. [The list of promises](promises.md) names the rest.

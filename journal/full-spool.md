@@ -146,7 +146,6 @@ file's submission had ended. It now applies the same rule in the step in which t
 2. An eviction frees only bytes. Its record counts against the limits of files and memory until the ground confirms it.
 3. A watch's marker is sent even if its files were evicted. `MarkerDependencies` knows only a hash of the marker's directory, which is enough to delay
    a marker but not to delete one. The rest of a product stays too; evicting whole products would waste less downlink.
-4. Overdrafts name no files, so concurrent uploads of two priorities can leave a tenant above its limit (docs/known-issues.md).
-5. A second crash within 10 s of the start forgets the interrupted evictions, and a restart forgets that a volume holds blocks.
-6. The operations page's form cannot set the terms, and no command changes them after the acceptance.
+4. A second crash within 10 s of the start forgets the interrupted evictions, and a restart forgets that a volume holds blocks.
+5. The operations page's form cannot set the terms, and no command changes them after the acceptance.
 7. A satellite with only receive-only passes never learns the ground's time, so only durations expire there.

@@ -1,5 +1,6 @@
 // Seeds of `simulate-faults` that once failed. A change of the nodes' I/O shifts a seed's random draws, so each cause
 // also has a deterministic test beside its code.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "testbed/fault_trials/fault_trial.hpp"
@@ -27,6 +28,19 @@ TEST(FailingSeedTest, RespooledDuplicateExplainsARefusal) { EXPECT_TRUE(run_faul
 
 TEST(FailingSeedTest, SecondCopyGivesNoReceiptForAnUnpublishedFile) {
   EXPECT_TRUE(run_fault_trial(7113004).violations.empty());
+}
+
+void expect_no_violation(std::uint64_t seed) {
+  for (const Violation& violation : run_fault_trial(seed).violations) ADD_FAILURE() << violation.message;
+}
+
+// The causes of these two are unknown (docs/known-issues.md). If one passes after an unrelated change, find a new seed.
+TEST(FailingSeedTest, CopyOfATakenFileIsRemoved) {
+  EXPECT_NONFATAL_FAILURE(expect_no_violation(9109966), "is taken, but its copy remains");
+}
+
+TEST(FailingSeedTest, RepeatedStoreCommandSucceeds) {
+  EXPECT_NONFATAL_FAILURE(expect_no_violation(9123424), "a command keeps failing");
 }
 
 }  // namespace
