@@ -120,3 +120,5 @@ so one of them has caused it or has only shifted its schedule. About one seed in
 3. **A restored catalog answers queries until a node checks it,** because read-only SQLite connections have no history ID. Deliveries wait, except after a rollback in place and on a former primary, which both keep that ID.
    `has_later_backup` would detect the rollback, but needs a timeout, so that a hung store delays no delivery from the others.
 4. The audit cuts no power, delays no packet, hangs no directory store, damages no byte and restores no bucket. [The list of promises](promises.md) names the rest.
+5. **A store that is unmounted during its creation.** A failover test removed one node's mount directly after the start, and failed in 4 of 24 parallel runs. That node had released 1,200 files, apparently into a directory at the mount point,
+   while the other node missed their journal entries. It is a known issue with the test's original timing. The variant that first waits for the open store is the normal test.

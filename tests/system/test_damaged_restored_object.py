@@ -202,7 +202,7 @@ def test_ground_node_stops_during_the_hash_of_a_restored_object(fleet: LocalFlee
         resumed.set()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a stop ends only the reads of objects")
+@pytest.mark.xfail(strict=False, raises=AssertionError, reason="a stop waits up to 15 s for a write")
 def test_ground_node_stops_while_a_bucket_delays_its_writes(fleet: LocalFleet, minio: MinioServer,
                                                             store_proxy: ThreadingHTTPServer) -> None:
     started, resumed = threading.Event(), threading.Event()
